@@ -74,12 +74,24 @@ The simpler rule, to shut a limit for one timeout after any loss, stays rejected
 | Hold it only if its prefix has some other limit. | It misses a misspelt prefix, and one new limit would stop other steps. |
 | **It waits as at a full limit.** | Signals, timers and cancels go on, and setting the limit frees it at once. Two of the project's own tests had relied on unset names, so other programs will have too. |
 
+## A function's key
+It depended only on the secret, so it outlived the token that had fetched it.
+
+| option | verdict |
+| --- | --- |
+| Signatures that a handler can check but not make | Python's standard library has none. |
+| Have every call show its voucher, which no token can fetch. | Whoever has hosted the function has seen that too. |
+| A key for each period of the wall clock | One engine's wrong clock would stop the calls. |
+| **A key for each ten minutes of the log's time** | Handlers already accept any of several keys, and fetch them every few seconds, so those of 0.5.0 need no change. |
+
+An idle log's time stands still, so an engine adds the time since it saw the last cut. One that starts beside an idle log accepts the keys of that cut's time for up to 15 minutes more.
+
 ## Where this meets other features
 | feature | what happens |
 | --- | --- |
 | trims and erasures | If a call's records are gone and its answer is lost, its place stays taken until the timeout. A search after a crash can't see such a call at all. A saved table keeps an ended workflow's ID for one timeout. |
 | holds | `freed/` may follow the result, and holds nothing. |
 | restores | The dispatcher begins anew, and searches. A call's number is random, so no restored claim has it. |
-| upgrades | Saved departures and errands' full reports wait for cluster version 3. An old dispatcher asks for no report, and an old handler's claims name no call, so they count until its success. |
+| upgrades | Saved departures, keys' periods and errands' full reports wait for cluster version 3. An old dispatcher asks for no report, and an old handler's claims name no call, so they count until its success. |
 | quotas | `freed/` counts against the function's tenant. If it is refused, the report still frees the place. |
 | late attempts | `freed/` has its run's date, and a revocation has a condition. |

@@ -123,7 +123,6 @@ class Tenants(test_calls.FunctionCase):
 
     def test_a_token_gets_no_key_that_outlasts_it(self):
         old = self.flags[1]
-        keys = self.function_keys("payroll/", old)
         urls = [node["http"] for node in self.cluster.nodes("engine")]
         for step in "--add", "--promote":
             advice = metalog("secret", self.cluster.secret, step)
@@ -133,6 +132,11 @@ class Tenants(test_calls.FunctionCase):
                     f" {metrics([url])['secrets_fingerprint']:.0f}," in advice for url in urls
                 ),
             )
-            self.assertEqual(self.function_keys("payroll/", old), keys)
-            both = self.function_keys("payroll/", self.cluster.token("--all"))
-            self.assertEqual((len(both), both.index(keys[0])), (2, step == "--promote"))
+            new = self.cluster.token("--all")
+            # Keys also change with time, so the middle one is compared with two that agree.
+            for _ in range(2):
+                keys, both, again = (self.function_keys("payroll/", it) for it in (old, new, old))
+                if keys == again:
+                    break
+            self.assertEqual((len(both), set(keys) < set(both)), (2 * len(keys), True))
+            self.assertEqual(both[0] in keys, step == "--add")

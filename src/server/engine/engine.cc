@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "common/actor/log_clock.h"
 #include "common/wire/workflow.h"
 #include "server/engine/appends.h"
 #include "server/engine/calls.h"
@@ -36,7 +37,7 @@ Upstream::IsNear in_domain_of(const Member& engine) {
 
 // A quarter of the memory goes to blocking reads, and a quarter to other requests. The rest is for hints,
 // large pages and what scans read ahead.
-class Engine final : public Actor, Feed::Listener {
+class Engine final : public Actor, public LogClock, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
       : env_(env),
@@ -137,6 +138,9 @@ class Engine final : public Actor, Feed::Listener {
     clients_.stop();
     return appends_.active() == 0 && meters_.hand_over();
   }
+
+  ClusterVersion cluster_version() const override { return feed_.state().version(); }
+  uint64_t log_time_ms() const override { return feed_.state().time_ms(); }
 
   void describe(Health& health) const override {
     if (clients_.is_stopping()) {

@@ -438,7 +438,7 @@ class CallingThread {
 // The kernel's work for a call is twice the dispatcher's own, so other threads do it.
 class HttpCaller final : public dispatcher::Caller {
  public:
-  HttpCaller(asio::io_context& context, std::function<const CallKeys&(const std::string&)> keys_of)
+  HttpCaller(asio::io_context& context, std::function<const CallKeys&(const dispatcher::Call&)> keys_of)
       : context_(context), keys_of_(std::move(keys_of)) {
     const auto finish =
         lifetime_.guard([this](uint64_t number, const Answer& answer) { on_answer(number, answer); });
@@ -465,7 +465,7 @@ class HttpCaller final : public dispatcher::Caller {
       }
       known = {call.function, std::make_shared<Destination>(std::move(*to)), monotonic_now()};
     }
-    SignedCall signed_call{call, std::string(call.id), keys_of_(call.function->prefix), known.to};
+    SignedCall signed_call{call, std::string(call.id), keys_of_(call), known.to};
     signed_call.call.id = {};
     threads_[thread].call(std::move(signed_call));
   }
@@ -525,7 +525,7 @@ class HttpCaller final : public dispatcher::Caller {
   }
 
   asio::io_context& context_;
-  const std::function<const CallKeys&(const std::string&)> keys_of_;
+  const std::function<const CallKeys&(const dispatcher::Call&)> keys_of_;
   Authorities authorities_;
   std::map<std::string, Known> known_;  // By prefix.
   boost::unordered_flat_map<uint64_t, Open> open_;
@@ -542,8 +542,8 @@ Status check_callable(const dispatcher::Function& function) {
   return destination ? Status() : destination.failure();
 }
 
-std::unique_ptr<dispatcher::Caller> make_caller(asio::io_context& context,
-                                                std::function<const CallKeys&(const std::string&)> keys_of) {
+std::unique_ptr<dispatcher::Caller> make_caller(
+    asio::io_context& context, std::function<const CallKeys&(const dispatcher::Call&)> keys_of) {
   return std::make_unique<HttpCaller>(context, std::move(keys_of));
 }
 

@@ -13,6 +13,6 @@ Status check_callable(const dispatcher::Function& function);
 // `keys_of` gives those for a call. Use the caller from the context's one thread, where its answers
 // come too. Destroying the caller cancels its calls.
 std::unique_ptr<dispatcher::Caller> make_caller(
-    boost::asio::io_context& context, std::function<const CallKeys&(const std::string& prefix)> keys_of);
+    boost::asio::io_context& context, std::function<const CallKeys&(const dispatcher::Call&)> keys_of);
 
 }  // namespace metalog::http

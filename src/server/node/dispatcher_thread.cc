@@ -62,12 +62,14 @@ class OwnEngine final : public dispatcher::Log {
   // What has been learned through it is then void.
   bool was_restored() const { return restored_; }
   // It follows changes of the secret.
-  const CallKeys& keys_for(const std::string& prefix) {
+  const CallKeys& keys_for(const std::string& prefix, KeyPeriod period) {
     const Security* security = options_.security;
     const uint64_t changes = security == nullptr ? 0 : security->changes();
-    if (std::exchange(changes_, changes) != changes) keys_.clear();
+    if (changes != changes_ || period != period_) keys_.clear();
+    changes_ = changes;
+    period_ = period;
     const auto [keys, is_new] = keys_.try_emplace(prefix);
-    if (is_new) keys->second = call_keys(security, options_.cluster, prefix);
+    if (is_new) keys->second = call_keys(security, options_.cluster, prefix, period);
     return keys->second;
   }
 
@@ -76,6 +78,7 @@ class OwnEngine final : public dispatcher::Log {
   client::Session session_;
   std::map<std::string, CallKeys> keys_;
   uint64_t changes_ = 0;
+  KeyPeriod period_;
   bool restored_ = false;
 };
 
@@ -119,8 +122,9 @@ class Driver final : public DispatcherThread {
     read_at_ = {};
     is_looking_ = false;
     if (!dispatches) return;
-    caller_ = http::make_caller(
-        context_, [this](const std::string& prefix) -> const CallKeys& { return log_->keys_for(prefix); });
+    caller_ = http::make_caller(context_, [this](const dispatcher::Call& call) -> const CallKeys& {
+      return log_->keys_for(call.function->prefix, key_period(dispatcher_->version(), call.time_ms));
+    });
     dispatcher_.emplace(
         dispatcher::World{*log_, *caller_, monotonic_now, unix_time_ms,
                           [this](Severity severity, const std::string& line) { report(severity, line); },

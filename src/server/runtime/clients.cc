@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/security/function_keys.h"
+#include "common/actor/log_clock.h"
 #include "common/wire/workflow.h"
 #include "server/runtime/socket.h"
 
@@ -187,7 +187,8 @@ void Clients::give_keys(Address from, const Bearers& bearers, const Message& mes
   std::string keys;
   if (voucher.empty() || is_voucher_for(security_, env_.cluster, request.prefix, voucher)) {
     for (const Key& key :
-         function_keys(security_, env_.cluster, request.prefix, bearers.grant ? bearers.grant->token : ""))
+         function_keys(security_, env_.cluster, request.prefix, bearers.grant ? bearers.grant->token : "",
+                       key_periods_.accepted(env_.now, env_.wall_clock_ms())))
       keys.append(key.begin(), key.end());
   }
   env_.send(from, wire::Done{request.request, keys});
@@ -208,6 +209,8 @@ bool Clients::permits(Address from, const Bearers& bearers, const Message& reque
 }
 
 void Clients::review_tokens(Actor& actor) {
+  if (const auto* clock = security_ != nullptr ? dynamic_cast<const LogClock*>(&actor) : nullptr)
+    key_periods_.note(clock->cluster_version(), clock->log_time_ms(), env_.now);
   if (security_ != nullptr && security_->changes() != security_changes_) {
     security_changes_ = security_->changes();
     for (auto& [grant, bearers] : bearers_) {

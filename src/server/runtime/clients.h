@@ -9,6 +9,7 @@
 
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
+#include "common/security/function_keys.h"
 #include "server/runtime/acceptor.h"
 
 namespace metalog {
@@ -118,6 +119,7 @@ class Clients {
   std::set<std::pair<uint64_t, const Grant*>> reviews_;
   const Security* security_ = nullptr;
   uint64_t security_changes_ = 0;
+  KeyPeriods key_periods_;
   Time seen_empty_at_{};  // Of all other sockets. It dates their requests.
   uint64_t arrivals_ = 0;
   size_t held_bytes_ = 0;
