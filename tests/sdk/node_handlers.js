@@ -112,6 +112,25 @@ test("a run behind API Gateway ends before that gives up", async (t) => {
   assert.deepEqual(steps, [4, 8, 16, 24]);
 });
 
+test("a call that fails before its history is read can't say that its places are free", async () => {
+  const call = {
+    id: "node/1",
+    prefix: "",
+    time: 0,
+    timeout_ms: 1000,
+    call: 7,
+    report: true,
+    admitted: 1,
+    places: 1,
+  };
+  const broken = { functionKeys: () => Promise.reject(new Error("no cluster")) };
+  for (const prefix of ["other/", ""]) {
+    const handle = workflow.lambdaHandler(broken, { [prefix]: async () => undefined });
+    const { body } = await handle({ httpMethod: "POST", body: JSON.stringify(call) });
+    assert.equal(JSON.parse(body).busy, true);
+  }
+});
+
 test("a refusal has the headers that HTTP asks for", async () => {
   const answer = (options) =>
     workflow.fetchHandler(client, workflows)(new Request("http://function/", options));

@@ -162,6 +162,16 @@ class Handlers(unittest.TestCase):
             steps.append(len(workflow.show(self.client, self.id()).steps) - sum(steps))
         self.assertEqual(steps, [4, 4, 8, 8])
 
+    def test_a_call_that_fails_before_its_history_is_read_cannot_say_that_its_places_are_free(self):
+        call = json.loads(self.body) | {"call": 7, "report": True, "admitted": 1, "places": 1}
+        event = {"httpMethod": "POST", "body": json.dumps(call)}
+        with metalog.Client(self.endpoint) as closed:
+            pass
+        for client, prefix in (self.client, "other/"), (closed, ""):
+            with unittest.mock.patch("metalog.workflow._functions.log"):
+                answer = workflow.lambda_handler(client, {prefix: print})(event)
+            self.assertTrue(json.loads(answer["body"])["busy"], answer)
+
     def test_node(self):
         environment = {**os.environ, "METALOG_ENDPOINT": self.endpoint}
         command = ["node", HERE / "node_handlers.js"]

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from metalog import workflow
+from step_keys import step_key
 from watching import PATIENCE_S
 from workflow_stories import CONCURRENT, Gate, Stories, story
 
@@ -102,6 +103,16 @@ class Limits(Stories):
         self.assertEqual(self.call(id, "two_limits", 508, fields=place)["calls"], [])
         self.assertEqual(json.loads(finish()["text"]), {"call": 7, "outcome": "done"})
         self.assertNotIn("freed/7", self.ids(id))
+
+    @story()
+    def test_a_repeat_that_loses_the_claim_takes_no_place_and_does_not_suspend(self, id):
+        self.begin_with(id, "two_limits")
+        answer, gate = self.stalled(id, "two_limits", "call/", fields=self.places(id) | {"call": 7})
+        claim = json.dumps({"step": "step/first", "run": "other", "place": 7})
+        self.client.append(id, claim, id=(last := f"call/{step_key(self.client, id, 'step/first')[:16]}/1"))
+        gate.open()
+        given = answer()
+        self.assertEqual((given["status"], given["calls"], self.ids(id)[-1]), (508, [], last))
 
     @story()
     def test_a_cancel_needs_no_place(self, id):

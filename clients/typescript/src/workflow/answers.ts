@@ -21,7 +21,7 @@ export interface Verdict {
   hasSpareAttempts?: boolean;
   /** Other code that is deployed may fit the history. */
   isUnfit?: boolean;
-  /** A step's function is still using a place under a limit. */
+  /** A step's function may still be using a place under a limit. */
   isBusy?: boolean;
 }
 

@@ -7,11 +7,6 @@ import type { Claim } from "./entries.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
 
-/** Whether a proxy has made this call twice, and its first run has taken the places. */
-export function isRepeated(history: History, dispatch: Dispatch): boolean {
-  return dispatch.places > 0 && placed(history, dispatch).length > 0;
-}
-
 /** If this fails, and the answer is lost too, the call's timeout frees them. */
 export async function freePlaces(recorder: Recorder, dispatch: Dispatch): Promise<void> {
   const histories = [...(recorder.placedIn ?? [])];

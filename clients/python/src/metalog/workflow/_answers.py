@@ -23,7 +23,7 @@ class Answer(NamedTuple):
     claims: Sequence[str] = ()  # The ends of those at which the workflow halts.
     has_spare_attempts: bool = False  # Of a suspect.
     is_unfit: bool = False  # Other code that is deployed may fit the history.
-    is_busy: bool = False  # A step's function is still using a place under a limit.
+    is_busy: bool = False  # A step's function may still be using a place under a limit.
     is_report: bool = False
 
     def report(self, call: int) -> "Answer":

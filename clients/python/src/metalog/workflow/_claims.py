@@ -68,6 +68,7 @@ class Claims:
             fields |= {"in_step": True, "within": within}
         if has_place and (dispatch := self._recorder.dispatch) and dispatch.number is not None:
             fields["place"] = dispatch.number
+            dispatch.placing_runs.add(self.run)
         if is_stopping:
             fields["stopping"] = True
         if self._attempts or self.has_undo:

@@ -14,11 +14,6 @@ from ._history import History
 from ._recorder import Recorder
 
 
-def is_repeated(history: History, dispatch: Dispatch) -> bool:
-    """Whether a proxy has made this call twice, and its first run has taken the places."""
-    return bool(dispatch.places and _placed(history, dispatch))
-
-
 async def free_places(recorder: Recorder, dispatch: Dispatch) -> None:
     """If this fails, and the answer is lost too, the call's timeout frees them."""
     histories = recorder.placed_in
