@@ -9,7 +9,8 @@ At version 1 a cut-off engine gave erased data, and a restore lowered a lock's f
 | --- | --- |
 | Refuse each request in the engine while the version is 1. | The prototype did that. A request that came before the engine had any metalog was already waiting, and would have been served. Old data would also have opened with errors. |
 | Let no fence pass, and make every request wait for one. | Chosen. It is one condition in the feed, and covers relays and backups too. A call just waits for the second in which the leader raises the version. |
-| Raise the version without the nodes that are down. | Not built. It would halt the nodes of 0.4.0 on the far side of a partition, and take away the way back. |
+| Wait for every node, as `upgrade finalize` does. | Built first. One damaged anchor or segment then stopped the cluster for good: that loop is heard only once its peers serve, and they waited for it. |
+| Wait for the file's engines, and for no member that is down. | Chosen. A member of 0.4.0 halts when it comes back, but such an engine might give erased data while it is cut off. |
 
 A restore adds the upgrade to its own entries, so it waits for no node, and always pauses the file's functions. About 50 gates and their tests went.
 The stories that needed a cluster to *write* at version 1 can't be told any more. The archives of 0.4.0, and the cases that take its program, check the readers.

@@ -172,6 +172,7 @@ struct LaterErasuresBehindRelays : LaterErasures {
 TEST_F(LaterErasuresBehindRelays, ArePassedOnInSeveralParts) {
   const SeqNum tail = client.tail();
   std::vector<Pending> calls;
+  calls.reserve(2 * kMaxEraseWeight);
   for (uint64_t i = 0; i < 2 * kMaxEraseWeight; ++i)
     calls.push_back(client.start(wire::Command(wire::EraseCommand{text("visitor/", i), tail}), 60s));
   for (const Pending& call : calls) ASSERT_TRUE(client.await(call).ok());

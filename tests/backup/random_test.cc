@@ -99,6 +99,7 @@ void restore_in_place(uint64_t seed) {
   rig.back_up();
   const std::vector<Node*> old = cluster.nodes(one_of<Role>(random, {Role::kSequencer, Role::kStorage}));
   std::vector<Folder> copies;
+  copies.reserve(old.size());
   for (const Node* node : old) copies.push_back(node->disk().backup());
 
   for (Host* host : cluster.hosts(Role::kSequencer)) host->jump_wall_clock(1h);

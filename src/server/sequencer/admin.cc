@@ -207,6 +207,18 @@ Admin::Answer Admin::run(const wire::FinalizeCommand& command) {
   return waiting_for(std::move(obstacle));
 }
 
+// A member that is too old halts when it learns of this, and one with a damaged disk is heard only once its
+// peers serve. But an engine that is cut off would go on giving erased data.
+void Admin::leave_first_version() {
+  const Attendance& attendance = progress_.attendance();
+  std::vector<wire::NodeRelease> releases = releases_of_nodes(raft_.tip(), attendance, options_.engines);
+  std::erase_if(releases, [this](const wire::NodeRelease& one) {
+    return one.release == SoftwareRelease() && named(one.node) != nullptr;
+  });
+  if (attendance.is_complete() && obstacle_to_version(kSecondClusterVersion, releases).empty())
+    raft_.propose_upgrade(kSecondClusterVersion);
+}
+
 Admin::Answer Admin::run(const wire::AddCommand& command) {
   const Member& member = command.member;
   if (const auto flaw = flaw_of(member)) return refusal(*flaw);

@@ -25,8 +25,8 @@ class Admin {
   void pause_erasures(Duration duration) { eraser_.pause(duration); }
   // Gives a member this endpoint and domain, unless another change is under way.
   void update(const Member& member) { run(wire::AddCommand{member}); }
-  // Only once every node supports the second. An operator decides on any later one.
-  void leave_first_version() { run(wire::FinalizeCommand{kSecondClusterVersion}); }
+  // Raises it to the second, if it may. An operator decides on any later one.
+  void leave_first_version();
   // Sends the answers whose entries have been committed.
   void poll();
 

@@ -136,6 +136,14 @@ TEST_P(FirstVersion, ServesNothingAndSaysWhy) {
   EXPECT_FALSE(cluster.state().in_use());
 }
 
+TEST_P(FirstVersion, IsLeftWithoutANodeThatIsDownAndNoEngineOfTheFile) {
+  odd.crash();
+  EXPECT_TRUE(client.call(append_of("tag", "early"), 20s).ok());
+  odd.boot();
+  cluster.run_for(1s);
+  EXPECT_THAT(odd.host().halt_reason(), Optional(HasSubstr("is too old")));
+}
+
 TEST_P(FirstVersion, RisesToTheSecondByItselfAndNoFurther) {
   const Pending waiting = client.start(append_of("tag", "early"), 20s);
   upgrade(odd);
