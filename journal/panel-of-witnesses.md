@@ -51,6 +51,7 @@ They now let the sequencers' disks lie, stall some witnesses, and cut the power 
 
 - A command that waited for witnesses hid the cut behind it, so the leader resigned without retracting. It took two fixes.
 - A removed sequencer was the first to take the witnesses' entries, which removed it. It then refused its vote to the others, whose logs still needed it. It now sends them those entries.
+- A witness that restarted took its end from the metalog, without entries, so a loss of three entries stopped the cluster (1 of 9,000 seeds). The leader now sends it the earlier ones again.
 - A story showed that an idle sequencer never wrote down that a smaller panel was committed, so an election still waited for the dead set.
 
 Without the rule, 28 of the first 600 seeds fail, and in seed 45 two records have one number. With a wait of only 150 ms, seed 81 fails.

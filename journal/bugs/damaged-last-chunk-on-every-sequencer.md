@@ -6,6 +6,6 @@
 
 **Cause:** No sound chunk followed the damage, so the sequencers elected the longest prefix that was left.
 
-**Fix:** [Witnesses](../witnesses.md) halt on that prefix.
+**Fix:** [Witnesses](../panel-of-witnesses.md) give the rest back.
 
-**Test:** `LastChunksLostEverywhere.StorageThatLostPowerAtTheAcknowledgementHalts`.
+**Test:** `LostChunksInAnyShape.AreMendedThoughAllLostPowerAtTheAcknowledgement`.

@@ -45,7 +45,8 @@ void Keeper::keep(Address way, const wire::Keep& keep) {
   const auto is_malformed = [](Bytes entry) { return entry.size() <= kEntryHeaderBytes; };
   if (keep.entries.empty() || std::ranges::any_of(keep.entries, is_malformed)) return;
   const wire::LogEnd end{header_of(keep.entries.back()).term, keep.first + (keep.entries.size() - 1)};
-  if (end <= record_.end) return;
+  // An end that it took from a State came without entries.
+  if (end < record_.end || (end == record_.end && !record_.entries.empty())) return;
 
   std::vector<std::string>& entries = record_.entries;
   const uint64_t replaced = record_.end.index.value + 1 - keep.first.value;

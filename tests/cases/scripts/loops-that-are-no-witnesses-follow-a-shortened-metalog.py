@@ -1,7 +1,6 @@
-"""If every sequencer loses its newest entries, the storage nodes halt and keep their data, and say to put
-back the sequencers' newest folders. Here three storage nodes have four loops each, of which one is a witness.
-Right: once the folders are back, no node halts and all records have their numbers. It is a race, so this
-tries five times. --control: each node has one loop.
+"""Every sequencer loses its newest entries. Three storage nodes have four loops each, of which one is a
+witness. Right: no node halts and all records have their numbers, as also once the sequencers' newest folders
+are back. It is a race, so this tries five times. --control: each node has one loop.
 """
 
 import os
@@ -46,13 +45,11 @@ for round_number in range(1, 6):
         shutil.copytree(f"{c.dir}/{name}", f"{c.dir}/{name}.old")
     c.send(signal.SIGCONT, *sequencers)
     acked = [log.append(tag, "last").seq for tag in TAGS[:8]]
-    swap_folders("newest", "old")
-    given(until(lambda: len(c.halted()) >= 2, 30), "the storage nodes didn't halt")
-    time.sleep(1)
-    swap_folders("old", "newest")
-    until(lambda: c.halted() or c.healthy(0), 30)
-    pages = client_of(c, timeout=10).gather([request.read(tag) for tag in TAGS[:8]])
-    numbers = [None if isinstance(page, Exception) else page.records[-1].seq for page in pages]
-    if numbers != acked or c.halted():
-        verdict(False, f"in round {round_number}, {list(c.halted())} halted, and {acked} are {numbers}")
+    for away, back in ("newest", "old"), ("old", "newest"):
+        swap_folders(away, back)
+        until(lambda: c.halted() or c.healthy(0), 30)
+        pages = client_of(c, timeout=10).gather([request.read(tag) for tag in TAGS[:8]])
+        numbers = [None if isinstance(page, Exception) else page.records[-1].seq for page in pages]
+        if numbers != acked or c.halted():
+            verdict(False, f"in round {round_number}, {list(c.halted())} halted, and {acked} are {numbers}")
 verdict(True, "every node came back five times")

@@ -1,6 +1,5 @@
-"""If every sequencer loses its newest entries, the storage nodes halt and keep their data, and say to put
-back the sequencers' newest folders. Here there are twelve storage nodes, of which three are no witnesses.
-Right: no strong read of a tag lacks an acknowledged record, and all is there once the folders are back.
+"""Every sequencer loses its newest entries. There are twelve storage nodes, of which three are no witnesses.
+Right: every strong read of a tag has its acknowledged records, as also once the newest folders are back.
 --control: there are nine storage nodes.
 """
 
@@ -11,7 +10,7 @@ import time
 
 from core_kit import client_of, cluster
 from kit.callers import send_all
-from kit.case import CONTROL, finish, given, until
+from kit.case import CONTROL, finish
 from metalog import request
 
 TAGS = [f"order/{n}" for n in range(32)]
@@ -42,15 +41,14 @@ for name in sequencers:
 c.send(signal.SIGCONT, *sequencers)
 send_all(log, [request.append(tag, "last") for tag in TAGS])
 swap_folders("newest", "old")
-given(until(lambda: len(c.halted()) >= 5, 30), "the witnesses didn't halt")
-time.sleep(3)
-stale = lengths().count(1)
+c.healthy(20)
+lacking = len(TAGS) - lengths().count(2)
 swap_folders("old", "newest")
 c.healthy(20)
 whole = lengths().count(2)
 finish(
     [
-        ("with the old folders", not stale, f"{stale} strong reads lack an acknowledged record"),
+        ("with the old folders", not lacking, f"{lacking} strong reads fail or lack a record"),
         ("with the newest", whole == len(TAGS), f"{whole} tags are whole, and these halted: {c.halted()}"),
     ]
 )

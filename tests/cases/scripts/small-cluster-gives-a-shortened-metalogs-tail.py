@@ -1,5 +1,5 @@
-"""If every sequencer loses its newest entries, the storage nodes halt, and nothing answers wrongly. Here
-there are three storage nodes. Right: `tail` fails, or covers every acknowledged record.
+"""If every sequencer loses its newest entries, the storage nodes mend that or halt. Nothing answers
+wrongly. Here there are three storage nodes. Right: `tail` fails, or covers every acknowledged record.
 --control: there are nine storage nodes.
 """
 
@@ -36,7 +36,7 @@ for name in sequencers:
 c.send(signal.SIGCONT, *sequencers)
 acked = [log.append(tag, "last").seq for tag in TAGS[:8]]
 swap_folders("newest", "old")
-given(until(lambda: len(c.halted()) >= 2, 30), "the storage nodes didn't halt")
+given(until(lambda: len(c.halted()) >= 2 or c.healthy(0), 30), "the cluster neither halted nor went on")
 time.sleep(2)
 tail = attempt(client_of(c, timeout=3).tail)
 verdict(isinstance(tail, Exception) or tail >= acked[-1], f"{acked[-1]} was acknowledged. The tail: {tail!r}")

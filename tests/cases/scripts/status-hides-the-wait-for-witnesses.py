@@ -8,7 +8,7 @@ import re
 import time
 from pathlib import Path
 
-from kit.case import CONTROL, given, scratch, until, verdict
+from kit.case import CONTROL, given, scratch, verdict
 from kit.hosts import Hosts, append
 from kit.local import Engine
 
@@ -25,7 +25,6 @@ if CONTROL:
 else:
     c.stop()
     c.start(*(name for name in c.nodes if name not in dead))
-given(until(lambda: " leader " in c.cli("status")[1], 60), "no sequencer leads")
 time.sleep(5)
 
 taken = sum(Engine(c.url(), timeout=2).append(f"t{n}", "1", b"x")[0] == 201 for n in range(16))

@@ -270,6 +270,23 @@ TEST_F(LostChunks, StopTheClusterIfTheyAreMoreThanWitnessesKeep) {
   expect_every_number_to_be_kept();
 }
 
+struct LostChunksOfOneWitness : LostChunks {
+  LostChunksOfOneWitness() : LostChunks({.f = 0, .storage_nodes = 1, .shards = 1}) {}
+};
+
+TEST_F(LostChunksOfOneWitness, AreMendedThoughItHasRestartedAndMissedSome) {
+  acknowledge(tag, "earlier");
+  cluster.storage(0).crash();
+  cluster.run_for(1500ms);
+  const size_t stall = stall_witnesses();
+  cluster.storage(0).boot();
+  cluster.run_for(500ms);
+  network().remove_filter(stall);
+  acknowledge(tag, "last");
+  lose_chunks_and_power();
+  expect_every_number_to_be_kept();
+}
+
 struct LostChunksOfSeveralSets : LostChunks {
   LostChunksOfSeveralSets() : LostChunks({.storage_nodes = 9, .shards = 3}) {}
 };

@@ -200,7 +200,8 @@ Time Panel::send_to(Address loop, Witness& witness, MetaIndex last) {
   }
   if (is_due && witness.owes_answer) {
     ++witness.repeats;
-    witness.sent = std::min(witness.kept, log_.commit());
+    // By the second repeat it may have restarted, and then it needs the earlier entries again.
+    witness.sent = witness.repeats > 1 ? MetaIndex() : std::min(witness.kept, log_.commit());
   }
 
   wire::Keep keep{env_.self, loop, log_.committed().panel().history, log_.commit()};
