@@ -14,7 +14,7 @@ std::string content_of(const http::RequestParser& parser) {
 }
 
 std::string content_of(const http::AnswerParser& parser) {
-  return text(parser.status(), parser.answer(0).error);
+  return text(parser.status(), parser.answer(0, 0).error);
 }
 
 // Nothing unless the message is whole and sound. The first piece has `first_bytes`.

@@ -60,8 +60,8 @@ void take_back(LaneValue& value, const OpenJob& entry, const std::vector<OpenJob
   std::ranges::copy_if(jobs, std::back_inserter(value.open),
                        [&](const OpenJob& job) { return job.phase == kWaiting && job.seq <= value.cursor; });
   std::ranges::stable_sort(value.open, {}, &OpenJob::seq);
-  const auto repeats = std::ranges::unique(value.open, {}, &OpenJob::seq);
-  value.open.erase(repeats.begin(), repeats.end());
+  const auto is_same = [](const OpenJob& a, const OpenJob& b) { return a.seq == b.seq; };
+  value.open.erase(std::unique(value.open.begin(), value.open.end(), is_same), value.open.end());
 }
 
 Task<Reply<Done>> unpark(const World& world, const std::string& items, LaneValue& value, OpenJob entry) {
