@@ -663,3 +663,17 @@ A further model found that two changes had dropped checks. The wider `AnIdThatAF
 | `LinksToAnOverloadedShard.OfAQuietTenant...` | Any three of the five appends may be taken. | They can overtake each other, and 0.5.0 fails the old form with story seed 3. |
 | `loops-that-are-no-witnesses-...`, `shards-without-a-witness-...`, `small-cluster-gives-...`, `status-hides-the-wait-...` | The first two demand every record with the old folders too. The third awaits no halt, and the fourth no leader. | The loss is mended, and the election itself waits. |
 | `test_excuse.py` | Three sequencers take an excuse for a witness, but none for a metalog that names one sequencer. | They took none before. |
+
+## Restores, and the end of the first cluster version
+
+| test | change | why |
+| --- | --- | --- |
+| The stories that wrote at version 1, and six cases that mixed 0.4.0 with this release or went back to it | They are deleted. The archives and the other cases of 0.4.0 check the readers. | [Nothing is served at that version](what-a-restore-keeps.md). |
+| `AllFull` | An option turns packing off, with the same checks. | Version 1 used to do that. |
+| `LeftOut`, `left-out-node-shows-an-erasure-that-was-taken-back` | The other storage folders are wiped too. | Their scene needs an erasure to be lost. |
+| The rig of the backup's stories | It waits 10 ms before restored nodes boot. | A message of the old history reached a restored sequencer, which no real restore is quick enough for. |
+| `restore-trusts-old-metalogs-...`, `a-start-hides-old-folders-...` | The data must stay erased. | Stricter: a warning used to pass. |
+| `engine-that-missed-...`, `deposed-leaders-erasures-win-...`, and three more of 0.4.0 | They upgrade with a full stop, or by the restore. | This release doesn't serve beside 0.4.0. |
+| Four cases of [refusals](../docs/limits.md#refusals-that-no-cluster-can-avoid) | They expect the refusal. | They asked for what no server can do. |
+| `AWorkflowThatWasErasedUnread...` | It awaits the start before it erases. | The start could be ordered after the erasure. |
+| `upgrade_faults.py` | It no longer excuses the holds of 0.4.0. | Stricter. |
