@@ -45,6 +45,16 @@ class AfterTheirRecordsHaveGone(Stories):
         self.assertRaises(metalog.IdReused, workflow.signal, self.client, id, "paid", id="payment")
         self.signal(id, "paid", name="second payment")
 
+    def test_a_signal_that_looks_like_a_workflows_own_counts_once(self):
+        def send(tag, **fields):
+            self.client.append(tag, json.dumps(fields), id="signal/" + "a" * 32, also=["audit"])
+
+        send("of a caller", event="paid")
+        send("of a workflow", event="paid", life_7=None)
+        self.trim(forget=True)
+        self.assertRaises(metalog.IdReused, send, "of a caller", event="paid")
+        send("of a workflow", event="paid", life_7=None)
+
     @story()
     def test_a_start_by_a_workflow_fails_that_workflow(self, id):
         self.begin_with(other := f"{id}/other", "echo")

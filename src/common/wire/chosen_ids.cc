@@ -20,6 +20,17 @@ bool starts_without_own_key(Bytes input) {
                                           key.find('/', kClusterKeyPrefix.size()) == Bytes::npos));
 }
 
+// A workflow's own signal carries its sender's tag, whose history shows that it was sent. A caller's may have
+// a further tag and such an ID too, but it names no life of a sender.
+bool is_sent_by_a_workflow(const RecordView& signal) {
+  if (signal.also.empty() || signal.id.size() != kSignalPrefix.size() + kStepKeyDigits) return false;
+  bool names_life = false;
+  json::View::of(signal.data).for_each_member([&](const json::View& name, const json::View& value) {
+    names_life |= name.spelling().starts_with(R"("life_)") && value.spelling() == "null";
+  });
+  return names_life;
+}
+
 }  // namespace
 
 bool has_chosen_id(const RecordView& record, bool is_erased) {
@@ -27,10 +38,7 @@ bool has_chosen_id(const RecordView& record, bool is_erased) {
   if (id.starts_with(kOperationKind)) return !id.substr(kOperationKind.size()).starts_with(kDrawnIdPrefix);
   if (id == kInputId) return is_erased || starts_without_own_key(record.data);
   if (!id.starts_with(kSignalPrefix)) return false;
-  const Bytes name = id.substr(kSignalPrefix.size());
-  // A workflow's own signal carries its sender's tag, whose history shows that it was sent.
-  const bool is_workflows = !record.also.empty() && name.size() == kStepKeyDigits;
-  return !is_workflows && !name.starts_with(kDrawnIdPrefix);
+  return !id.substr(kSignalPrefix.size()).starts_with(kDrawnIdPrefix) && !is_sent_by_a_workflow(record);
 }
 
 }  // namespace metalog::wire
