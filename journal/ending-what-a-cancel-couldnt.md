@@ -91,3 +91,4 @@ A cancelled asyncio worker could be told from a clerk by looking inside asyncio'
 ## Checks
 `random-sagas-keep-the-books --stops` adds `stop_steps` and faulty code to the drawn sagas. With the seeds 11, 13 and 14, 1,800 of them kept their books through 159 killed processes, 672 doubled calls and 3 restores, and 166 were given up.
 Its first runs reported three sagas whose cleanup step wasn't made. Their code had failed at once, so that step was their first, and they were cancelled before it. That is the rule, and the check now allows it.
+After the rule for functions that have gone on, one saga waited for `stop_steps`, as it should, and the script now sends that. But its `show` named the `Cancelled` in its group of errors, and not the bug beside it, which is mended. 800 more sagas then kept their books.

@@ -32,6 +32,9 @@ class ErrorGroups(unittest.TestCase):
 
 
 class Causes(unittest.TestCase):
+    def test_a_group_names_the_error_that_keeps_it_from_being_a_result(self):
+        self.assertIn("KeyError: 'to'", summary_of(group(TerminalError("cancelled"), KeyError("to"))))
+
     def test_an_error_names_what_it_wraps_and_not_what_its_callers_are_handling(self):
         def library():
             try:

@@ -76,6 +76,12 @@ class Order:
     def has_ended(self):
         return w.has_ended(self.id) and all(w.has_ended(id) for id, *_ in self.family())
 
+    def stop_if_faulty(self):
+        """Code that fails after it has gone on from its cancel waits for an operator."""
+        status = "faulty" in self.input and w.show(self.id)
+        if status and status.error and not status.step and "close" in status.steps:
+            self.stops_steps = workflow.cancel(w.client, self.id, stop_steps=True) or self.stops_steps
+
     def check(self):
         for id, name, plan in self.family():
             books, state = w.bank.effects(name), w.show(id).state
@@ -94,6 +100,7 @@ class Order:
 class Platform(World):
     def __init__(self):
         super().__init__(set=f"dispatcher.timeout={TIMEOUT}s")
+        self.flags += ["--set", "retention.chosen_ids=0"]  # Each batch uses the last one's IDs again.
         self.pool, self.overdue = {}, set()
         self.bank.slowest = 0.15
 
@@ -153,6 +160,8 @@ def run_batch(first, has_restore):
 
     def all_have_ended():
         live[:] = [order for order in live if not order.has_ended()]
+        for order in live:
+            order.stop_if_faulty()
         for id, *_ in (it for order in live for it in order.family()):
             if w.show(id).state == "retrying":
                 w.cli("workflows", "retry", id)

@@ -2,6 +2,8 @@
 
 import traceback
 
+from ._errors import is_only_cancels, recorded_form
+
 _MOST_CAUSES = 4
 
 
@@ -17,13 +19,21 @@ def summary_of(error: BaseException) -> str:
     return summary
 
 
+def culprit_of(error: BaseException) -> BaseException:
+    """A group fails a run by its first error that isn't terminal."""
+    while isinstance(error, BaseExceptionGroup):
+        members = error.exceptions
+        error = next((it for it in members if not (recorded_form(it) or is_only_cancels(it))), members[0])
+    return error
+
+
 def _line_of(error: BaseException) -> str:
     return "".join(traceback.format_exception_only(type(error), error)).rstrip()
 
 
 def _cause_of(error: BaseException) -> BaseException | None:
     if isinstance(error, BaseExceptionGroup):
-        return error.exceptions[0]
+        return culprit_of(error)
     if error.__suppress_context__ or not (context := error.__context__):
         return error.__cause__
     # A step may be called from a workflow's handler, whose error has nothing to do with the step's.
