@@ -36,7 +36,7 @@ def says_why():
 if CONTROL:
     verdict(until(appends, 60), f"storage2 says {c.engine('storage2').get('/healthz')}")
 has_said = until(says_why, 30)
-read = c.engine().get(tag="orders", timeout=2)[0]
+read = until(lambda: c.engine().get(tag="orders", timeout=2)[0], 60)  # It is 0 until the engine listens.
 verdict(
     has_said and read == 503 and not appends(),
     f"a read got {read}, and storage2 says {c.engine('storage2').get('/healthz')}",
