@@ -271,7 +271,7 @@ TEST_F(LostChunks, StopTheClusterIfTheyAreMoreThanWitnessesKeep) {
 }
 
 struct LostChunksOfOneWitness : LostChunks {
-  LostChunksOfOneWitness() : LostChunks({.f = 0, .storage_nodes = 1, .shards = 1}) {}
+  LostChunksOfOneWitness() : LostChunks({.f = 0, .sequencers = 1, .storage_nodes = 1, .shards = 1}) {}
 };
 
 TEST_F(LostChunksOfOneWitness, AreMendedThoughItHasRestartedAndMissedSome) {
