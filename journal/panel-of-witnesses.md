@@ -54,10 +54,10 @@ They now let the sequencers' disks lie, stall some witnesses, and cut the power 
 - A witness that restarted took its end from the metalog, without entries, so a loss of three entries stopped the cluster (1 of 9,000 seeds). The leader now sends it the earlier ones again.
 - A story showed that an idle sequencer never wrote down that a smaller panel was committed, so an election still waited for the dead set.
 
-Without the rule, 28 of the first 600 seeds fail, and in seed 45 two records have one number. With a wait of only 150 ms, seed 81 fails.
+Without the rule, 31 of the first 600 seeds fail, and in seed 45 two records have one number. With a wait of only 150 ms, seed 81 fails.
 
 ## The models
-`witnesses.pml` and `successors.pml` hold in CI's six searches, of 0.2M to 1.1M states, and fail without each of 14 rules. `--deep` has a fifteenth. Their bounds are two to four witnesses, two to four entries and one to three power cuts.
+`witnesses.pml` and `successors.pml` hold in CI's six searches, of 0.2M to 1.1M states, and fail without each of 13 rules. `--deep` has a fourteenth. Their bounds are two to four witnesses, two to four entries and one to three power cuts.
 Twins, the handover and the rule for blank sets beyond f aren't modelled. An earlier model had three explicit sequencers, and held in 13.6M states. It also caught a real mistake: retracting before a term's first commit undoes a commit.
 
 ## How it meets the rest
