@@ -67,7 +67,7 @@ Twins, the handover and the rule for blank sets beyond f aren't modelled. An ear
 | trims, holds, quotas, late attempts | They are entries like any other. A retracted command was never acknowledged, and its client repeats it. |
 | erasures | Witnesses keep entries, which have only hashes of tags. |
 | restores | A restore empties the panel. A witness's files name their history, so those of a host that was left out count as blank. |
-| full disks | The files' room is reserved, and a refill leaves them. If a write fails, the witness is silent, and trims go on without it. |
+| full disks | The files' room is reserved, and a refill leaves them. A full disk that copies on write couldn't sync an era, so no leader came to take a trim. A spare file now gives way for that. If a write fails, the witness is silent, and trims go on without it. |
 | moves | A set prefers a newcomer to a replica that is down, so the panel has changed before the move ends. A removal waits for that. |
 
 ## What it gives up

@@ -14,6 +14,9 @@ constexpr Duration kRetryDelay = 100ms;
 // So a full disk stops no witness. Only large uncommitted cuts need more, and those need room for records
 // too.
 constexpr size_t kReservedBytes = 4 * kBlockBytes;
+// A full disk that copies on write refuses even to overwrite. An election may need that write, and a trim the
+// election, so this file then gives way.
+constexpr const char* kSpareFile = "witnessed-spare";
 
 FileFormat format_of(const Env& env) {
   return {.magic = 0x50454b4d /* "MKEP" */, .version = 1, .cluster = env.cluster};
@@ -147,6 +150,8 @@ Result<Keeper::Opened> Keeper::open_files(Disk& disk, const FileFormat& format, 
     if (Status status = (*file)->sync(); !status) return status.failure();
     opened.files[i] = *file;
   }
+  if (const auto spare = disk.open(kSpareFile, {.create = true}))
+    std::ignore = (*spare)->allocate(kReservedBytes);
   if (Status status = disk.sync_folder(); !status) return status.failure();
   return opened;
 }
@@ -186,6 +191,8 @@ void Keeper::write() {
       record_ = decode<Record>(synced_).value();
       has_followed_ = false;
       is_changed_ = true;
+      if (status.failure().error_number == ENOSPC)
+        env_.disk().start_job([&disk = env_.disk()] { std::ignore = disk.remove(kSpareFile); }, [] {});
       return;
     }
     synced_ = std::move(content);

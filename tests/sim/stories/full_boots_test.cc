@@ -73,6 +73,18 @@ TEST_F(RefusingDisk, ThatCopiesOnWriteBootsForReadsAndIsFreedByATrim) {
   expect_on_every_replica(tag, {kept, append(tag, "after")});
 }
 
+TEST_F(RefusingDisk, ThatCopiesOnWriteStillWitnessesAnElectionByAll) {
+  append_many(cluster.tag_on(0, "old"), 60, 30'000);
+  const SeqNum kept = append(tag, "in a draft");
+  cluster.run_for(2s);
+  for (const Node* node : cluster.nodes(Role::kStorage))
+    node->disk().options = {.capacity_bytes = node->disk().folder().used_bytes(), .copies_on_write = true};
+  cluster.power_cycle_all();
+  EXPECT_THAT(engine(1).read(tag).seqs(), ElementsAre(kept));
+  trim(kept);
+  expect_on_every_replica(tag, {kept, append(tag, "after")});
+}
+
 TEST_F(RefusingDisk, ShowsThatItsAnchorOrAPurgeCannotBeSaved) {
   const Node& node = cluster.storage(0);
   for (const char* name : {"anchor", "purged"}) {
