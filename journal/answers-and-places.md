@@ -52,7 +52,7 @@ A canary needs a count of calls for each workflow, and a table's rows have no bi
 | --- | --- | --- | --- |
 | 0.5.0 | 1 of 200 | 34 of 100 | 50 of 100 |
 | with the five known gaps and the pool mended; from here on the last column has gateways too | 0 of 300 | 39 of 300 | 6 of 300 |
-| now | none | none | none |
+| now, on new seeds | 0 of 200 | 0 of 200 | 0 of 200 |
 
 The five known gaps were workflows that had ended, by force or after a drop, one that the successor had called again, an engine that returns first, and a partition that moves during the search. The runs then showed these:
 
@@ -64,7 +64,18 @@ The five known gaps were workflows that had ended, by force or after a drop, one
 
 Reading found four more: a search went on after a failed read or append, a stopping dispatcher dropped its bids though its list had failed, one that was dropped and came back within a page kept its tables' age, and the caller sent a call with places twice.
 
+On real processes, 14 recorded runs with 329 freezes, kills and restarts then showed no breach. Before, 3 of 12 runs with freezes had one.
+
 The simpler rule, to shut a limit for one timeout after any loss, stays rejected: each crash would stop a carrier's work for a minute. But the search has now had fifteen faults, so that is the rule to take if it has many more.
+
+## A second reader's finds
+A model that wrote none of this put misbehaving gateways before a limit of 2. Late deliveries, error pages and plain retries did no harm, but three things did:
+
+- A proxy sent each call to two instances at once. The copy that lost the claim claimed again, and 4 calls ran together. It now ends with no report and no suspension.
+- A proxy's second try reached an instance that lacked the function. Its report freed the place, and 8 to 10 calls ran together. A failure from before the history is read now leaves the place to the history.
+- A gateway compressed each 200, so no report was understood, and a suspect was stranded as before. Calls now ask for no compression, and every second retry after an unmarked success asks for a status in place of a report.
+
+A copy that reads the history first, and fails before the other has claimed, can still free the place.
 
 ## A limit that isn't set
 | option | verdict |

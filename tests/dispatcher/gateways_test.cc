@@ -141,6 +141,16 @@ TEST_F(Gateway, AnOldHandlersErrorsAreShownAtOnceAndItsSuccessFreesADroppedPlace
   EXPECT_THAT(failures_of("ship/ill/99"), Contains(HasSubstr("out of paper")));
 }
 
+TEST_F(Gateway, ThatRewritesReportsLeavesASuspectAnotherWayToSaySo) {
+  bool asks_for_report = true;
+  fate = [&](const std::string& /*id*/) {
+    return asks_for_report ? Fate::kAnswersWithoutRunning : Fate::kRunsOnlyAlone;
+  };
+  before_call = [&](const dispatcher::Call& call) { asks_for_report = call.asks_for_report; };
+  start("ship/1");
+  EXPECT_TRUE(await_end("ship/1"));
+}
+
 TEST_F(Gateway, ACallThatMeetsOldCodeIsSoonRepeated) {
   Random random(1);
   fate = [&](const std::string& /*id*/) { return random.below(10) == 0 ? Fate::kRuns : Fate::kMeetsOldCode; };

@@ -265,12 +265,13 @@ void Rig::start_child(const std::string& id, const std::string& parent, Plan pla
 void Rig::signal(const std::string& id) {
   insist([this, id, signal_id = text(++signals_)](const auto& done) {
     dispatcher::signal_workflow(
-        log(), {id}, "go", "", signal_id, [done](const Reply<client::Appended>& reply) {
+        log(), {id}, "go", "", signal_id, [this, done](const Reply<client::Appended>& reply) {
           // A network that may repeat messages leaves every such refusal in doubt.
           const bool was_sent = !reply && reply.error().message.find("appended before") != std::string::npos;
           // Its ID is known to have been used even once the workflow is forgotten.
-          done(reply || was_sent || reply.error().code == client::ErrorCode::kEnded ||
-               reply.error().code == client::ErrorCode::kIdReused);
+          const bool is_forgotten = !reply && reply.error().code == client::ErrorCode::kIdReused &&
+                                    !cluster.state().trims().forgettings.empty();
+          done(reply || was_sent || is_forgotten || reply.error().code == client::ErrorCode::kEnded);
         });
   });
 }
@@ -290,6 +291,7 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
   };
   const std::string id(call.id);
   calls[id].push_back(cluster.world().now());
+  if (before_call) before_call(call);
   Fate drawn = fate(id);
   if (drawn == Fate::kRunsOnlyAlone && call.is_alone && !call.is_in_group) drawn = Fate::kRuns;
   if (drawn == Fate::kRunsOnlyAsSuspect && call.is_alone) drawn = Fate::kRuns;

@@ -146,6 +146,7 @@ class Rig {
   std::vector<dispatcher::Limit> limits;
   std::deque<DispatcherProcess> dispatchers;
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  std::function<void(const dispatcher::Call&)> before_call;  // Before its fate is drawn.
   std::function<void(const dispatcher::Call&, Fate)> on_call;
   std::function<std::string()> error = [] { return "out of paper"; };
   dispatcher::Answer gateways_answer{.error = "HTTP 500", .source = dispatcher::Answer::Source::kUnmarked};

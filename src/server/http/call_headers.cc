@@ -58,6 +58,7 @@ std::string header_lines(Bytes authority, const Headers& configured) {
   const std::pair<Bytes, Bytes> usual[] = {{"Host", authority},
                                            {"User-Agent", "metalog"},
                                            {"Accept", "*/*"},
+                                           {"Accept-Encoding", "identity"},
                                            {"Content-Type", "application/json"}};
   std::string lines;
   for (const auto& [name, value] : usual) {

@@ -411,7 +411,8 @@ class CallingThread {
     json::append_string(body_, id);
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
     body_.append(R"(,"call":)").append(std::to_string(call.number));
-    body_.append(R"(,"report":true,"alone":)").append(call.is_alone ? "true" : "false");
+    body_.append(R"(,"alone":)").append(call.is_alone ? "true" : "false");
+    if (call.asks_for_report) body_ += R"(,"report":true)";
     if (call.is_in_group) body_ += R"(,"group":true)";
     if (call.places > 0) body_ += text(R"(,"admitted":)", call.admitted, R"(,"places":)", call.places);
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));

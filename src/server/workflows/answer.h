@@ -42,7 +42,7 @@ struct Answer {
   std::vector<std::string> claims;  // As in FailedCall.
   bool has_spare_attempts = false;  // Of a suspect.
   bool is_unfit = false;            // Its code doesn't fit the history, and another instance's may.
-  bool is_busy = false;             // A step's function is still using a place under a limit.
+  bool is_busy = false;             // A step's function may still be using a place under a limit.
   Source source = Source::kNobody;
 };
 

@@ -1,7 +1,5 @@
 #include "server/workflows/calls.h"
 
-#include <ranges>
-
 #include "common/base/json_view.h"
 #include "server/workflows/notes.h"
 
@@ -116,10 +114,10 @@ Calls::Route* Calls::route_for(Bytes id) { return const_cast<Route*>(std::as_con
 
 // Of an ID's prefixes, the longest sorts last.
 const Calls::Route* Calls::route_for(Bytes id) const {
-  for (const auto& [prefix, route] : routes_ | std::views::reverse) {
-    if (route.is_in_force && id.starts_with(prefix)) return route.function->is_paused ? nullptr : &route;
-  }
-  return nullptr;
+  const auto longest = std::find_if(routes_.rbegin(), routes_.rend(), [&](const auto& it) {
+    return it.second.is_in_force && id.starts_with(it.first);
+  });
+  return longest == routes_.rend() || longest->second.function->is_paused ? nullptr : &longest->second;
 }
 
 std::shared_ptr<const Function> Calls::function_of(Bytes id) const {
@@ -387,6 +385,8 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
                                admitted});
   if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
     route.open.at(number).lingers_from = now + kTimeBeforeLingering;
+  // A gateway may rewrite the bodies of successes. Then only a status can say why a run doesn't get on.
+  const bool asks_for_report = !route.has_old_handler || workflow.failures % 2 == 0;
   const Call call{number,
                   route.function,
                   workflow.id(),
@@ -395,7 +395,8 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
                   has_suspects(queued.queue),
                   queued.queue == Queue::kSpareSuspects,
                   places,
-                  admitted};
+                  admitted,
+                  asks_for_report};
   const auto done = [this, &route, number](const Answer& answer) { on_reply(route, number, answer); };
   runner ? errands_.call(*runner, call, done) : context_.caller.call(call, done);
 }

@@ -59,6 +59,7 @@ struct Call {
   bool is_in_group = false;  // or else only such as have attempts to spare.
   uint32_t places = 0;       // So many steps may be called,
   uint64_t admitted = 0;     // under the limit that the suspension with this number names.
+  bool asks_for_report = true;
 };
 
 class Caller {
