@@ -75,3 +75,19 @@ So each read would cost a walk over all who wait. That explanation fits, but no 
 
 **A herd does work twice.** A resume of 20 records takes 22 to 27 reads by itself. In the herds a resume took 28 to 38, more where more calls timed out. Their shipments have any length, so the two aren't exactly comparable.
 The failovers in each herd throw the lines of waiting fetches away, so look at those first.
+
+## Ten million held tags
+This ran once, on one storage loop with f = 0 and two shards, on two busy cores, with this release's servers. Each tag had one record of 8 bytes, so the log had 0.93 GB. Times are rough.
+
+| | measured |
+| --- | --- |
+| a restart after a kill, until a read is answered | 1.1 s, and 0.2 s in the middle of a pass |
+| storage's memory after that first restart | 238 to 269 MB, against 44 MB when empty: about 22 bytes a tag |
+| the same while it filled, and during the pass | 678 MB, and 633 MB |
+| an engine's memory | 26 MB |
+| **the pass after a trim of everything** | Not finished after 400 s. It had **read 50 GB of that log** to write 1.3 GB. |
+
+So restarts and memory are within their aims, and passes are far from theirs. A pass goes through tags in key order, and gathers the records of 4 MiB of waiting tags at a time. Those lie all over the log, so each round reads much of it, and the cost grows with the square of the tags.
+A pass that goes through the log in order would read it once.
+
+After the kill the held file grew by 20 MB a second, six times as fast as before, while the log's counter of reads stood still. I didn't find out why. Refills, the census of quotas and dispatchers weren't tried.
