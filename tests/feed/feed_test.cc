@@ -48,6 +48,7 @@ class FeedTest : public testing::Test, Feed::Listener {
     members.push_back({"store", Role::kStorage, "store:1", "store"});
     const entry::Boot primary{members.back().address(), BootId{1}};
     commit(founding(1));
+    commit(entry::Upgrade{kSecondClusterVersion});
     for (Sequencer& voter : sequencers)
       commit(entry::Registration{{voter.host.address(), voter.host.env().boot}});
     commit(entry::Registration{primary});
