@@ -10,8 +10,7 @@ The table gives the seeds with a failover (simulated). Each row includes the one
 | --- | --- | --- | --- |
 | none | 40 of 40 | 25 of 40 | 37 of 40 |
 | a follower that is behind with its input reports that entries may be waiting | 4 of 28 | 5 of 28 | 5 of 28 |
-| a primary that keeps reporting may trail the metalog by 450 ms, not 150 | 0 of 28 | 3 of 28 | 3 of 28 |
-| a storage loop that is behind waits longer for the leader's heartbeat | 0 of 56 | 0 of 56 | 3 of 56 |
+| a storage loop that is behind waits longer for the leader's heartbeat | 1 of 80 | 1 of 24 | not run |
 
 The leader already allowed for followers that trail the metalog. But in the first burst nothing is committed, so nobody trails. A report had one way to say that entries wait for a disk, and it now says the same while they may wait for the loop. That needs no new format.
 
@@ -19,13 +18,14 @@ The leader already allowed for followers that trail the metalog. But in the firs
 | --- | --- |
 | A message with each loop's queue | It needs a format, a gate and forwarding by relays, for the same verdict. |
 | An empty commit, to measure who trails | A commit itself waits for the flooded witnesses. |
+| Let a primary that keeps reporting trail the metalog by 450 ms, not 150 | With it the three columns had 0, 0 and 3 of 56. But a primary that has gone deaf must be replaced within 200 ms, and the leader can't tell the two apart. It was in 07e7dcb8, and was taken out. |
 | No blame while all shards stall together | Often a few still advance. |
 
-**Cost:** A primary that is cut off from congested followers, and from nobody else, is replaced after 2.4 s in place of 0.15. One that is only slow, by 150 to 450 ms, is replaced after about a second.
-**What remains:** The three seeds in the last cell say "has a slow disk" of a flooded primary, which wasn't traced. So that story doesn't count epochs.
+**Cost:** A primary that is cut off from congested followers, and from nobody else, is replaced after 2.4 s in place of 0.15.
+**What remains:** A flooded primary is now and then called "silent or slow", or said to have a slow disk. A loop that never queues cuts behind users' requests should end that. Only the story of links counts epochs.
 
 On real processes there was a further cause, a third [priority inversion](stalls-in-a-flood.md). Job threads had niceness 5, and hold the address space's lock while they fault in huge pages. Loops waited for it in `malloc`, for 100 to 255 ms.
-In a prototype's trial, the flood on one core had 27, 0 and 18 failovers, and none in three runs at the loops' priority. Tuning `malloc` left 12. So all threads now have one priority.
+In a prototype's trial, the flood on one core had 27, 0 and 18 failovers, and none in three runs at the loops' priority. Tuning `malloc` left 12. So all threads now have one priority. That probably costs full hosts some latency: in the drill's restarts, a second's slowest append had a median of 66 and 57 ms, against 40 in one run with niceness 5.
 
 ## A woken replica waited for a dead peer
 The frames that had waited out a pause raised the round trip to 2 s, so the next pull waited 4 s for a peer that had just died, and so did every append. Frames that come at once now raise it to 100 ms at most, and a pull turns to the next peer when its connection breaks.

@@ -11,9 +11,6 @@ namespace {
 constexpr int kMaxDoublings = 5;
 constexpr Duration kDiskGrace = 50ms;
 constexpr Duration kMaxAllowance = 2s;
-// A loop that keeps reporting may trail the metalog for a moment only because a flood's first burst waits
-// before it. That would move with the shard. If it lasts, the loop is found to be slower than its followers.
-constexpr Duration kLongestBurst = 3 * Progress::kSilence;
 constexpr Duration kRestfulInterval = 250ms;
 // How long a new shard waits for the primary that the placement meant it to have.
 constexpr Duration kFirstPrimaryWait = 1s;
@@ -169,8 +166,7 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   const Duration base = timeout_after(watch.doublings);
   if (clock_.now() - watch.since < base - Progress::kSilence) return Fault::kNone;
   const Duration timeout = std::max(base, progress_.patience()) + allowance_for_load(state);
-  const Duration burst = progress_.heard(state.primary) ? kLongestBurst : Duration();
-  if (progress_.absence(state.primary) >= std::max(timeout, burst)) return Fault::kSilent;
+  if (progress_.absence(state.primary) >= timeout) return Fault::kSilent;
   // Followers hide this from the cuts, until the primary needs to read its disk or runs out of memory.
   if (clock_.now() - watch.owed_at >= timeout + kDiskGrace) return Fault::kSlowDisk;
   if (stalled(shard, timeout)) return Fault::kStalled;

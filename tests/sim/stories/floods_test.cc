@@ -118,14 +118,12 @@ class Floods : public Story {
   // The quiet one offers a tenth of the peak. Returns its p99 once the flood has been found out.
   Duration quiet_beside_flood() {
     const Time began = cluster.world().now();
-    const uint64_t calm_epochs = epochs();
     while (cluster.world().now() < began + 3s) {
       loud.start(2000 - loud.unfinished());
       quiet.run_for(1ms, 0.6);
     }
     loud.finish();
     quiet.finish();
-    EXPECT_EQ(epochs(), calm_epochs) << "load alone has cost a shard its primary";
     return quiet.p99(began + 2s);
   }
 
@@ -186,7 +184,9 @@ TEST_F(Floods, SoDoesOneThatSharesItsEngineWithAFloodOfLinks) {
   loud.shape = [](size_t step) {
     return append_of(text("loud/", step), "only", {.also = {text("also/", step)}});
   };
+  const uint64_t calm_epochs = epochs();
   EXPECT_LT(quiet_beside_flood(), 150ms);
+  EXPECT_EQ(epochs(), calm_epochs) << "load alone has cost a shard its primary";
 }
 
 TEST_F(Floods, ASteadyTenantKeepsItsRateThoughThatIsOverHalfOfThePeak) {
