@@ -112,10 +112,15 @@ Each page also found postings that were only in memory, and asked for a checkpoi
 
 | further cause | fix | gain (counted in six restarts on four busy cores) |
 | --- | --- | --- |
-| Every engine without functions walked all held tags at its start, [to look for schedules](bugs/schedule-stops-without-a-function.md), and began again after any error. | It walks only if a schedule's announcement is kept, or dispatchers hold the notes. One page tells that. | 200 pages in place of 1,981 |
+| Every engine without functions walked all held tags at its start, [to look for schedules](bugs/schedule-stops-without-a-function.md), and began again after any error. | It walks only if a schedule was announced, or dispatchers hold the notes. One page tells that. | 200 pages in place of 1,981 |
 | A page was made again whenever any load of the loop had finished, so a longer queue at the disk made it dearer. | A page that waits is kept, and goes on where it stopped. | 6.3 and 9.8 ms a page, against 9.2 and 15.1 |
 
-A schedule is now missed if every engine stops within a second of its setting, before a dispatcher has held the notes, and stays down until a trim has taken the announcement. Any function or any change of a schedule then finds it.
+With all four, at the same rate on the quiet machine, the nine restarts cost **0.18 and 0.09** late seconds, and the storage loops took 173% of a core. With job threads at their [old, lower priority](load-is-no-failure.md#failovers-in-a-flood), one run cost 0.006.
+The whole drill still misses its target. One run, which measured a peak of only 184,000, had cost 30.8 when its time ran out in the shrink: 1.0 for the restarts, 8.1 for growth, 1.4 for the flood, 0.04 for the lost domain and 20.3 for shrinking. Why that peak was a sixth lower than in three earlier runs is unknown.
+
+At first a trimmed announcement counted as none, and a model acting as second reader showed that a trim just after a schedule's setting then hid it for good. Now only a forgetting in that half second does. Any function or any change of a schedule then finds it.
 A kept page answers with the coverage that it had when it was begun, so the engine judges it like a slow answer. Trims, erasures and releases that come later may or may not show, as between two pages.
 
-**For a scheduler in storage:** A listing that a user or the quotas' census asks for is still unpaced, and its looks are charged to nobody. Each page scans 4,096 tags to give at most 256. In the whole drill of that commit, passes took 63% of a core during the shrink, beside 118% for listing, and the largest tenant again had nearly all late steps.
+**For a scheduler in storage:** A listing that a user or the quotas' census asks for is still unpaced, and its looks are charged to nobody. Each page scans 4,096 tags to give at most 256.
+In the shrink's worst twelve seconds the nine storage loops took 470% of a core: 45 for passes, 31 for serving copies, 18 for reading copies back and 18 for scanning markers. Job threads took 141 more. The largest tenant again had nearly all late steps.
+On three cores a host, the busiest generator thread runs or waits for a core 95 to 99% of the time, even in calm. So that figure shows a full host, and can't by itself blame the generator.

@@ -9,6 +9,8 @@ namespace {
 
 // Its records are empty.
 constexpr Bytes kAnnouncementsTag = "$workflows/scheduling";
+// Stands for the number of one that has been trimmed, perhaps before anyone saw it.
+constexpr uint64_t kTrimmedAnnouncement = UINT64_MAX;
 
 void walk(Log& log, const std::string& cursor, uint64_t announcement, const Callback<KnownSchedules>& done) {
   log.held({kSchedulesPrefix, cursor}, [=, &log](const Reply<client::HeldPage>& page) {
@@ -19,7 +21,7 @@ void walk(Log& log, const std::string& cursor, uint64_t announcement, const Call
 }
 
 // A walk costs storage several lookups for each held tag, and every engine would make one when it starts.
-// A schedule that is older than the kept announcements has had dispatchers, and those hold the notes.
+// A schedule whose announcement is forgotten has had dispatchers, and those hold the notes.
 void walk_if_notes_are_held(Log& log, const Callback<KnownSchedules>& done) {
   log.partitions([=, &log](const Reply<std::string>& told) {
     if (!told) return done(told.error());
@@ -49,7 +51,8 @@ void look_for_schedules(Log& log, const std::optional<KnownSchedules>& known,
                         const Callback<KnownSchedules>& done) {
   log.read(client::Read::latest(kAnnouncementsTag), [=, &log](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
-    const uint64_t announcement = page && !page->empty() ? page->first()->seq : 0;
+    uint64_t announcement = kTrimmedAnnouncement;
+    if (page) announcement = page->empty() ? 0 : page->first()->seq;
     if (known && known->announcement == announcement) return done(*known);
     announcement == 0 ? walk_if_notes_are_held(log, done) : walk(log, "", announcement, done);
   });
