@@ -29,6 +29,7 @@ class WokenReplica : public Story {
  protected:
   // The primary ends just as a follower wakes. Returns how long that takes to get what it has missed.
   Duration catch_up_after(Ending ending) {
+    cluster.run_for(2s);  // Until the primary has heard the follower, its frames measure no round trip.
     const Node& node = *cluster.followers(0)[0];
     node.pause();
     append_many(tag, 200);
