@@ -79,6 +79,16 @@ void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
   // The notes must bear any success out.
   if (!answer.leaves_doubt() || (seems_done && !open.permit)) return on_answer(route, number, answer);
   open.doubtful = answer;
+  // The pace needn't wait for the history. If it did, a dispatcher with a large window would leave the others
+  // fewer gaps.
+  if (const auto called =
+          answer.kind == Answer::Kind::kRefused ? find(open.target, Activity::kCalled) : std::nullopt) {
+    const uint8_t refusals = partitions_[open.target.shard]->table().at(*called).refusals;
+    const auto is_unanswered = [](const auto& it) { return !it.second.doubtful; };
+    if (refusals < kMostExcusedRefusals)
+      route.lane.throttle.on_refusal(now, std::ranges::count_if(route.open, is_unanswered));
+    if (refusals == 0) route.lane.throttle.shrink(open.began, now);
+  }
   open.inquiry = std::make_unique<Inquiry>(
       context_,
       Inquiry::Subject{open.target.id, number, open.time_ms, open.timeout, open.position, open.admitted},
@@ -177,8 +187,6 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
   }
   ++refusals_;
   if (workflow == nullptr || workflow->refusals == kMostExcusedRefusals) return false;
-  throttle.on_refusal(context_.now(), route.open.size());
-  if (workflow->refusals == 0) throttle.shrink(open.began, context_.now());
   // `show` must give the reason for an outage or a long pause.
   if (throttle.is_down() || answer.retry_after >= kReportPeriod) return false;
   ++workflow->refusals;
