@@ -35,6 +35,8 @@ These runs are simulated, with two dispatchers and six to eight seeds. Each scen
 | the same, and its retry goes behind the backlog | up to 71 s, and more failures | not run |
 | **is tolerated while fewer calls are open than 85% of those lately served together** | 21 to 22 s | 16 s (one seed) |
 
+Slowing down only once the history had been read was a mistake too. That half millisecond gave healthy workflows failures on a platform that says 503, in 19 of 40 simulated runs against none.
+
 Statuses thus still decide how fast to call, but never what a run did.
 
 ## Only the run frees a place
@@ -75,6 +77,7 @@ A model that wrote none of this put misbehaving gateways before a limit of 2. La
 - A proxy's second try reached an instance that lacked the function. Its report freed the place, and 8 to 10 calls ran together. A failure from before the history is read now leaves the place to the history.
 - A gateway compressed each 200, so no report was understood, and a suspect was stranded as before. Calls now ask for no compression, and every second retry after an unmarked success asks for a status in place of a report.
 
+With those mended, one hedged run in 35 still had 3 calls at once. The likely cause, by reading, was a claim that was appended after the other copy's suspension, and a suspension now takes a run's unused places.
 A copy that reads the history first, and fails before the other has claimed, can still free the place.
 
 ## A limit that isn't set

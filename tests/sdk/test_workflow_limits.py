@@ -115,6 +115,14 @@ class Limits(Stories):
         self.assertEqual((given["status"], given["calls"], self.ids(id)[-1]), (508, [], last))
 
     @story()
+    def test_a_claim_that_a_twins_suspension_overtakes_is_dropped(self, id):
+        self.begin_with(id, "two_limits")
+        answer, gate = self.stalled(id, "two_limits", "call/", fields=self.places(id) | {"call": 7})
+        self.call(id, "two_limits", fields={"call": 7})
+        gate.open()
+        self.assertEqual((answer()["calls"], self.wanted(id)), ([], ("dhl", 1)))
+
+    @story()
     def test_a_cancel_needs_no_place(self, id):
         self.begin_with(id, "two_limits")
         self.call(id, "two_limits", fields=self.places(id))
