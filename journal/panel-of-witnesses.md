@@ -85,6 +85,7 @@ Twins, the handover and the rule for blank sets beyond f aren't modelled. An ear
 ## What it gives up
 - If a whole set dies just as all sequencers restart, nothing serves until it returns or is excused.
 - If every set has lost more than f for good, the rebuilt shards take appends only once the dead nodes are removed. Before, that needed no operator. Letting the rebuild count as a removal was rejected: nodes that were only cut off could come back, and elect sequencers that have lost it.
+- Sequencers that were left running through a restore dial their witnesses. Restored storage at those addresses may hear them first, and then halts until it is started again.
 - A number can still be reused if every sequencer loses it, one witness silently has an old disk, and the other that has it is late.
 - A loss of more than about 7 kB of entries stops the cluster. So can a smaller one that has the witnesses' own registrations: a registered witness takes its end from the metalog, and if that is ahead of what it was sent, it drops its entries.
   That stopped 2 of 15,000 seeds, with no wrong answer, so random runs now leave such losses out. A witness that also took earlier entries which chain to its own would mend them. That isn't built.
