@@ -678,3 +678,44 @@ A further model found that two changes had dropped checks. The wider `AnIdThatAF
 | Four cases of [refusals](../docs/limits.md#refusals-that-no-cluster-can-avoid) | They expect the refusal. | They asked for what no server can do. |
 | `AWorkflowThatWasErasedUnread...` | It awaits the start before it erases. | The start could be ordered after the erasure. |
 | `upgrade_faults.py` | It no longer excuses the holds of 0.4.0. | Stricter. |
+
+## A second reading of the changes since 0.5.0
+A model that wrote none of these changes read them against 0.5.0. It ran nothing.
+
+### These ask less than before
+
+| test | verdict |
+| --- | --- |
+| `MostShardsDown` | It asks less, since the product does less. A shard that had lost two replicas for good took appends again by itself, and now an operator must remove the dead nodes. The new checks of the rebuild and of the status don't replace that. |
+| `old-primary-pushes-into-a-restored-follower` | The verdict is the same, and the scene is easier: the old sequencers are paused while the restored cluster starts. Without that they can halt its storage. That halt is new, and this case no longer shows it. |
+| `lose_newest_entries` in the random runs | It is new, so it asks no less than 0.5.0 did. But it was narrowed after it had stopped 2 of 15,000 seeds, and the system wasn't mended. It now skips every loss that has a storage node's registration, so the random runs don't check that such a loss gives no wrong answer either. |
+| The 12 entries of `tests/cases/limits` | They were expected failures, so CI checks more than it did. But they aren't fixed: as written they still fail, with a lost refund or a charge after a cancel among them. Eleven flags take the way that the manual advises. That of `checkpoints-keep-a-cancel-...` only removes the checkpoints. |
+| `damaged-newest-block-...`, `forgetting-misses-a-released-tag`, `old-forgetting-stops-a-reader`, `old-clusters-forged-tag-...` | These were expected failures too, and now demand the refusal that they used to reject. Each checks its refusal exactly, but the first takes the word "damaged" anywhere in the logs for the reason, and its control has 60 s where it had 30. Its later wait for the engine is sound, since the first answer must still be 503. |
+| `Floods` | The count of epochs is new since 0.5.0. It covered two stories, and a5b730cc left it only in the flood of links. So `AQuietTenantWithAnEngineOfItsOwn...` may cost a shard its primary, as it could in 0.5.0. The bounds on latency are unchanged. |
+| `LastChunksLostBesideStalledWitnesses` | It recorded a renumbering that a cluster at version 2 can still suffer, and nothing records that now. At version 3, `HaveNoAcknowledgedCutWhileTheWitnessesStall` asks more. |
+| `ManyStarts`, `CutOffStorage` | They ask less: the sequencers used to elect a leader with all storage down, and no longer can. |
+| `FullDisks.ThatTheIndexHelpedToFill...` | A refusal may pass ten times where it could pass once, though three was the most that was seen. A lasting refusal and the trim's help are still demanded. |
+| `OfAQuietTenantAreTakenUpToABound` | It asks slightly less, and rightly: exactly three must be taken, and nothing promises which. |
+| `test_a_token_gets_no_key_that_outlasts_it` | An old token that got the new secret's key would still fail it. It no longer checks that the old token's keys stay the same through the rotation. |
+| `AGatewaysTimeoutFreesAPlace...` | It no longer forbids a revocation, which is now the rule. It still checks when the place is freed. |
+| The signals of `workflow_faults.py` and of the dispatcher's rig | They accept the new `id_reused` of a forgotten workflow. The first does so only for the last payment. The rig does so after any forgetting, which is wider than it needs. |
+
+### These ask as much, or more
+
+| test | verdict |
+| --- | --- |
+| `FeedTest` | It only commits version 2 first, since no fence passes before that. No check changed. |
+| The fixtures' `functions resume` | The checks are the same, and a restored backup of any release now begins paused. One test also resumes after a plain start, so only `test_the_saved_tables_are_read` would notice a pause there. |
+| `a-start-hides-old-folders-...` | It is stricter: the data must stay erased. The 400 appends keep the folders too old for the witnesses to mend, so the scene survives. |
+| `loops-that-are-no-witnesses-...`, `shards-without-a-witness-...` | They are stricter: every record must be there with the old folders too. |
+| `small-cluster-gives-...`, `status-hides-the-wait-...` | Only a precondition changed, and the verdicts are the same. |
+| The three tests of unrecordable results | They follow the new rule, and name the exact calls or the error. `test_workflows.py` no longer checks that the history stays empty, since the failure is now recorded. |
+| `random-sagas-keep-the-books` | Without `--stops` its checks are the same. With it, a stopped saga needn't close, and its books must still balance. CI doesn't pass that flag. |
+| `closed-till-leaves-no-signal` | `signal-after-the-last-poll-stays-untaken --safe` has the same workflow, scene and verdict, and CI runs it. |
+| The cases that set `retention.chosen_ids=0` | They need an ID to be free again, and their verdicts are the same. They no longer run at the default. |
+
+### The sentences of `docs/promises.md`
+- **Weaker:** "Only the lengths of the windows" has a second window that depends on a clock, and a conflict's outcome may now be `unknown`. Both come with a new protection.
+- **Stronger, but too wide:** the paragraph on lost entries holds only at cluster version 3. Until an upgrade is finalized, stalled witnesses can still let a number be given out twice. And the cluster stops not only if the entries are too many, but also if they have a witness's registration.
+- **Unchanged, and still true within f:** the cluster keeps working. What `MostShardsDown` lost was beyond that promise.
+- The sentences on cluster version 1 went with that version.
