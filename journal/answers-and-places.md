@@ -37,6 +37,17 @@ These runs are simulated, with two dispatchers and six to eight seeds. Each scen
 
 Slowing down only once the history had been read was a mistake too. That half millisecond gave healthy workflows failures on a platform that says 503, in 19 of 40 simulated runs against none.
 
+That design had a fault. If 600 workflows got a 502 on every call, as when their data crashes the function, the function counted as down, and got one call a second. Later starts waited behind them all.
+This is how long those waited (simulated, one seed):
+
+| such errors slow the function down | with no other calls | beside long calls | beside 8 signals a second |
+| --- | --- | --- | --- |
+| always | over 60 s | over 60 s | 42 s |
+| until no call has been served for 1.5 s | 5 s | 5 s | 42 s |
+| **until no retry has been served for 1.5 s** | 5 s | 5 s | 4 s |
+
+Healthy workflows' successes say nothing about why others fail, but a retry that gets through does. The price (reasoned) is that a full platform which says 500, and whose calls last longer than that, gives workflows failure records, as it did in 0.5.0.
+
 Statuses thus still decide how fast to call, but never what a run did.
 
 ## Only the run frees a place

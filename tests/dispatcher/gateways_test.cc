@@ -94,6 +94,28 @@ TEST_F(Gateway, ADeadInstanceBehindABalancerSlowsTheOthersLittle) {
   EXPECT_LT(time_ends(2900), 20);
 }
 
+// By what else the function does meanwhile.
+enum class Load { kNone, kLongCalls, kSignals };
+class Crashing : public Gateway, public testing::WithParamInterface<Load> {};
+
+TEST_P(Crashing, WorkflowsThatAlwaysMeetAnErrorDoNotHoldUpLaterOnes) {
+  gateways_answer.error = "HTTP 502";
+  fate = [](const std::string& id) { return id.starts_with("ship/ill") ? Fate::kMeetsAnError : Fate::kRuns; };
+  if (GetParam() == Load::kLongCalls) start_many("ship/busy/", 8, {.work = 4min});
+  if (GetParam() == Load::kSignals) start_many("ship/busy/", 8, {.signals = 1000, .work = 20ms});
+  cluster.run_for(1s);
+  start_many("ship/ill/", 600);
+  await_acknowledgements();
+  start_many("ship/well/", 8);
+  const Time began = now();
+  for (; ended.size() < 8 && now() < began + 60s; cluster.run_for(1s)) {
+    if (GetParam() == Load::kSignals) signal_many("ship/busy/", 8);
+  }
+  EXPECT_LT((now() - began) / 1.0s, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, Crashing, testing::Values(Load::kNone, Load::kLongCalls, Load::kSignals));
+
 TEST_F(Gateway, AnErrorThatLastsIsShown) {
   gateways_answer.error = "HTTP 404: no such route";
   fate = [](const std::string& id) {

@@ -180,6 +180,7 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
   if (answer.kind != Answer::Kind::kRefused) {
     throttle.on_other_answer();
     if (answer.has_come_over_http()) throttle.on_served_call(context_.now(), route.open.size() + 1);
+    if (answer.has_come_over_http() && open.queue == Queue::kRetries) throttle.on_served_retry();
     if (workflow != nullptr) workflow->refusals = 0;
     if (answer.is_unfit) return workflow != nullptr && repeats_for_other_code(route);
     return answer.kind == Answer::Kind::kSuspect && open.queue != Queue::kSuspects &&
@@ -205,6 +206,11 @@ bool Calls::takes_for_overload(Route& route, const Open& open, const Workflow* w
   if (workflow == nullptr || workflow->phase == Phase::kRetrying || workflow->failures >= kMostQuietFailures)
     return false;
   Throttle& throttle = route.lane.throttle;
+  throttle.on_error(context_.now());
+  if (!throttle.may_be_full(context_.now())) {
+    throttle.on_other_answer();
+    return false;
+  }
   if (throttle.tolerates_error(context_.now(), route.open.size())) return true;
   throttle.on_refusal(context_.now(), route.open.size());
   if (workflow->failures == 0) throttle.shrink(open.began, context_.now());

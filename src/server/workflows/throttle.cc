@@ -62,6 +62,13 @@ void Throttle::on_served_call(Time now, size_t open) {
   most_served_at_ = now;
 }
 
+void Throttle::on_error(Time now) {
+  errors_since_ = now < error_at_ + kCapacityMemory ? std::min(errors_since_, now) : now;
+  error_at_ = now;
+}
+
+bool Throttle::may_be_full(Time now) const { return errors_since_ > now - kPatience; }
+
 bool Throttle::tolerates_error(Time now, size_t still_open) const {
   return now < served_at_ + kPatience &&
          static_cast<double>(still_open) < kShrinkFactor * static_cast<double>(most_served_);

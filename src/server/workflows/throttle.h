@@ -28,6 +28,11 @@ class Throttle {
   // lately served together.
   void on_served_call(Time now, size_t open);
   bool tolerates_error(Time now, size_t still_open) const;
+  // A platform that is only full serves the same workflows a little later. So if such errors have lasted for
+  // a while and no retry has been served, they have another cause, which fewer calls won't mend.
+  void on_error(Time now);
+  void on_served_retry() { errors_since_ = kNever; }
+  bool may_be_full(Time now) const;
   void pause_until(Time until) { paused_until_ = std::max(paused_until_, until); }
   void end_pause() { paused_until_ = {}; }
 
@@ -43,6 +48,8 @@ class Throttle {
   size_t most_served_ = 0;
   Time most_served_at_{};
   Time served_at_{};
+  Time errors_since_ = kNever;
+  Time error_at_{};
   Time paused_until_{};
 };
 
