@@ -260,7 +260,7 @@ std::optional<uint16_t> Calls::count_failure(const Target& target, const Answer&
   limits_.drop_permit({target.shard, *handle});  // It would lie idle during the backoff.
   workflow.failures += workflow.failures < UINT16_MAX ? 1 : 0;
   const uint16_t backoffs =
-      std::min<uint16_t>(workflow.failures, may_record ? UINT16_MAX : kMostQuietBackoffs);
+      std::min<uint16_t>(uint16_t{workflow.failures}, may_record ? UINT16_MAX : kMostQuietBackoffs);
   table.set_timer(*handle, retry_at_ms(context_.log_time_ms(), backoffs, context_.random.next()));
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
   if (!may_record) return std::nullopt;
