@@ -46,6 +46,15 @@ Sequencers that lose the first panel ask no witness, so the earlier witnesses mu
 
 A new or restored cluster has nothing to hand over, and names its panel before its first term begins.
 
+## Sequencers that outlive a restore
+Sequencers used to dial no storage node, so restored storage heard only those in its file. Now an old leader dialled its witnesses, took the line of its restored namesake, and its history halted them.
+
+- Ignoring that history in the feed would leave the line with the wrong process. It would also end the halt that tells an operator that the file's own sequencers weren't restored.
+- **So a storage loop turns away a sequencer's boot that its metalog doesn't name, and dials that name itself.** The check for twins then refuses the old process.
+- It gives in after 3 s, because a witness whose file is out of date must still be reachable for an election. Old sequencers can then still halt it, which loses nothing.
+
+The simulator has no two processes of one name, so `SequencerOfAnEarlierLife` tests this on real sockets.
+
 ## What the random runs found
 They now let the sequencers' disks lie, stall some witnesses, and cut the power just after a cut. Half of the upgrading seeds begin at version 2.
 
@@ -85,7 +94,6 @@ Twins, the handover and the rule for blank sets beyond f aren't modelled. An ear
 ## What it gives up
 - If a whole set dies just as all sequencers restart, nothing serves until it returns or is excused.
 - If every set has lost more than f for good, the rebuilt shards take appends only once the dead nodes are removed. Before, that needed no operator. Letting the rebuild count as a removal was rejected: nodes that were only cut off could come back, and elect sequencers that have lost it.
-- Sequencers that were left running through a restore dial their witnesses. Restored storage at those addresses may hear them first, and then halts until it is started again.
 - A number can still be reused if every sequencer loses it, one witness silently has an old disk, and the other that has it is late.
 - A loss of more than about 7 kB of entries stops the cluster. So can a smaller one that has the witnesses' own registrations: a registered witness takes its end from the metalog, and if that is ahead of what it was sent, it drops its entries.
   That stopped 2 of 15,000 seeds, with no wrong answer, so random runs now leave such losses out. A witness that also took earlier entries which chain to its own would mend them. That isn't built.

@@ -48,6 +48,31 @@ TEST_F(Twins, AnIncumbentThatTheMetalogHasElsewhereGivesWay) {
   EXPECT_EQ(second_.count(kRefused), 0);
 }
 
+class SequencerOfAnEarlierLife : public testing::Test {
+ protected:
+  SequencerOfAnEarlierLife() {
+    witness_.run([&](Env& env) { env.introduce(restored_.member()); });
+  }
+
+  TestNode witness_{{.name = "witness", .role = Role::kStorage}};
+  TestNode restored_{{.name = "twin", .role = Role::kSequencer}};
+  TestNode left_running_{{.name = "twin", .role = Role::kSequencer}};
+};
+
+TEST_F(SequencerOfAnEarlierLife, IsNotHeardThoughItDialsFirst) {
+  left_running_.keeps_greeting = &witness_.member();
+  EXPECT_TRUE(left_running_.sees(kRefused));
+  EXPECT_EQ(witness_.count("0: hello"), 0);
+  witness_.send(restored_.member(), "note");
+  EXPECT_TRUE(restored_.sees("0: note"));
+}
+
+TEST_F(SequencerOfAnEarlierLife, IsHeardInTheEndIfItsNamesakeCannotBeReached) {
+  restored_.kill();
+  left_running_.keeps_greeting = &witness_.member();
+  EXPECT_TRUE(witness_.sees("0: hello"));
+}
+
 TEST(NameCheck, AStallIsNotTakenForTheIncumbentsSilence) {
   using enum NameCheck::Verdict;
   NameCheck check;

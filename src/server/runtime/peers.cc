@@ -13,6 +13,7 @@ constexpr unsigned kMaxBackoffDoublings = 4;
 // Two dials that cross finish within this of each other.
 constexpr Duration kCrossingTime = 500ms;
 constexpr Duration kRivalPersists = 500ms;
+constexpr Duration kDialBackFor = 3s;
 constexpr int kLineBit = 63;
 
 uint64_t key_of(Address peer, size_t line) { return static_cast<uint64_t>(peer) | line << kLineBit; }
@@ -121,6 +122,22 @@ bool Peers::turn_twin_away(PeerArrival& arrival, const Actor& actor) {
   return true;
 }
 
+// Sequencers dial their witnesses, also those that were left running through a restore. Such a one would take
+// its namesake's line, and its history would halt this loop. So the loop first tries where it knows that name
+// to be. It gives in after a while, since its file may be out of date, and an election may need it.
+bool Peers::dial_back(const wire::PeerHello& hello, const Actor& actor) {
+  if (role_of(env_.self) != Role::kStorage || role_of(hello.from) != Role::kSequencer) return false;
+  const auto node = nodes_.find(hello.from);
+  if (node == nodes_.end() || actor.tenure(hello.from).boot == hello.boot) return false;
+  std::unique_ptr<Peer>& peer = peers_[hello.from];
+  if (!peer) peer = std::make_unique<Peer>();
+  if (peer->connected()) return false;
+  peer->dialed_back_since = std::min(peer->dialed_back_since, env_.now);
+  if (env_.now - peer->dialed_back_since >= kDialBackFor) return false;
+  if (!peer->dialing) start_dial(hello.from, *peer, node->second);
+  return true;
+}
+
 // A retired host may have started while the node that now has its name was down. It must give way, but not to
 // a late hello of its own earlier boot. A pong that names no newcomer has the peer ask again at the next
 // dial.
@@ -142,7 +159,7 @@ void Peers::on_name_check(Address from, Peer& peer, const Message& message, Acto
 }
 
 void Peers::on_arrival(PeerArrival arrival, Actor& actor) {
-  if (turn_twin_away(arrival, actor)) return;
+  if (turn_twin_away(arrival, actor) || dial_back(arrival.hello, actor)) return;
   const wire::PeerWelcome welcome{.cluster = env_.cluster, .boot = env_.boot};
   if (!arrival.connection->send_one(space_, welcome)) return;
   const Address from = arrival.hello.from;
@@ -164,6 +181,7 @@ void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
   peer.last_complaint.clear();
   peer.failed_dials = 0;
   peer.name_check = {};
+  peer.dialed_back_since = kNever;
   peer.lines[index] = std::move(line);
   using enum wire::Rings::Side;
   // A relay's engines are on other machines, except in a trial, and that should pay for its sockets.

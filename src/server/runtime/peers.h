@@ -61,6 +61,7 @@ class Peers {
     bool dialing = false;
     unsigned failed_dials = 0;
     Time next_dial_at{};
+    Time dialed_back_since = kNever;
     std::string last_complaint;
     NameCheck name_check;
   };
@@ -74,6 +75,8 @@ class Peers {
   void start_dial(Address to, Peer& peer, const Whereabouts& node);
   // True if it has turned the arrival away, because another boot of that loop is connected.
   bool turn_twin_away(PeerArrival& arrival, const Actor& actor);
+  // True if it has turned the arrival away, to dial that name itself.
+  bool dial_back(const wire::PeerHello& hello, const Actor& actor);
   // Halts, unless the newest metalog that either side knows gives the name to this boot.
   Failure on_name_taken(const wire::NameTaken& taken, const Actor& actor);
   void on_ping(Address from, BootId newcomer);

@@ -31,13 +31,10 @@ new = Hosts(
 )
 restored = ["sequencer0", "sequencer1", "sequencer2", *followers]
 new.restore(root + "/backup", *restored)
-# They would dial their witnesses, which would halt if they heard those first.
-old.send(signal.SIGSTOP, *restored[:3])
 new.start(*restored, "engine0")
 given(
     until(lambda: '"serving": true' in new.cli("status", "--json")[1], 30), "the restored one doesn't serve"
 )
-old.send(signal.SIGCONT, *restored[:3])
 Engine(old.url()).append("account", "lost", b"OLD-HISTORY", timeout=2)
 old.stop()
 
