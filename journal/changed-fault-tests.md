@@ -662,10 +662,11 @@ A further model found that two changes had dropped checks. The wider `AnIdThatAF
 | `Rule4RepliesEchoTheBoot` | The candidate hears its witnesses. | It couldn't go on to votes. |
 | `LinksToAnOverloadedShard.OfAQuietTenant...` | Any three of the five appends may be taken. | They can overtake each other, and 0.5.0 fails the old form with story seed 3. |
 | `loops-that-are-no-witnesses-...`, `shards-without-a-witness-...`, `small-cluster-gives-...`, `status-hides-the-wait-...` | The first two demand every record with the old folders too. The third awaits no halt, and the fourth no leader. | The loss is mended, and the election itself waits. |
-| `old-primary-pushes-into-a-restored-follower` | The old sequencers pause until the restored cluster serves. | They now dial their witnesses, and restored storage that hears them first halts. |
 | `test_excuse.py` | Three sequencers take an excuse for a witness, but none for a metalog that names one sequencer. | They took none before. |
 
 ## Restores, and the end of the first cluster version
+`newer-backup-misses-an-older-restores-erasure` now accepts a restore that refuses and says why. It still demands that the data stays erased.
+
 
 | test | change | why |
 | --- | --- | --- |

@@ -27,8 +27,9 @@ Now storage folders keep the list too, and every new folder carries its host's f
 - The way back from a finalized upgrade was to restore with the new release and start the old one, which would ignore the carried file without a word. Keeping the weights beside the new rule would have served that, at the price of two rules. The folder's label refuses the old release instead, until the new one has run once.
 - The prototype let a failure to save the list block the anchor, and so every purge on a full disk. Now the purge goes on, and a restore sees from the count of purged erasures that the list is stale.
 
-**Still open.** A second reader restored an older backup, erased a tag, and restored a newer backup of the first history. The data came back, with a warning. The erasure covers records that both histories have, but its boundary is a place in the other history's logs.
-Limiting it to the cut would destroy the tag's later records, and an empty boundary would hide the data only until the list drops the erasure. A fix must find the boundary anew: in the backup's pieces, or by asking the primary before any read is served.
+**Refused.** A second reader restored an older backup, erased a tag, and restored a newer backup of the first history. The data came back, with a warning. The erasure covers records that both histories have, but its boundary is a place in the other history's logs.
+Limiting it to the cut would destroy the tag's later records, and an empty boundary would hide the data only until the list drops the erasure. To carry it, a restore would have to find the boundary anew: in the backup's pieces, or by asking the primary before any read is served.
+Neither is built, so the restore refuses. It can't tell whether the tag has a record that both histories share, so it refuses some harmless restores too.
 
 ## Fences
 A leader whose clock was an hour ahead raised the fences by an hour. A restore of an earlier backup then went by the right time, and lowered them.

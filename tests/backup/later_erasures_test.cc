@@ -299,6 +299,32 @@ TEST(LaterErasuresOfTwoHistories, OutweighAFolderFromBeforeAnEarlierRestore) {
   for (const ReadRecord& record : records) EXPECT_EQ(record.id, kErasedId);
 }
 
+TEST_F(LaterErasures, AreStrandedIfTheyFollowTheRestoreOfAnOlderBackup) {
+  const Folder older = folder().backup();
+  note("bob");
+  back_up();
+  const backup::Manifest newer = *manifest();
+  folder().restore(older);
+  ASSERT_TRUE(restore(cluster));
+  const auto are_stranded = [&](const backup::Manifest& finished, const Node& node) {
+    cluster.run_for(3s);
+    return !read_old_folders(finished, {&node}).folders_with_stranded_erasures().empty();
+  };
+  EXPECT_FALSE(are_stranded(newer, cluster.sequencer(0)));
+  erase("ann");
+  EXPECT_TRUE(are_stranded(newer, cluster.sequencer(0)));
+  EXPECT_TRUE(are_stranded(newer, cluster.storage(0)));
+  EXPECT_FALSE(are_stranded(*manifest(), cluster.sequencer(0)));
+
+  const Folder set_aside = cluster.sequencer(0).host().disk().backup();
+  ASSERT_TRUE(restore(cluster));
+  EXPECT_THAT(data(), ElementsAre("bob at 2", "eve at 4"));
+  back_up();
+  cluster.sequencer(0).crash();
+  cluster.sequencer(0).host().disk().restore(set_aside);
+  EXPECT_FALSE(are_stranded(*manifest(), cluster.sequencer(0))) << "a backup that has the erasure";
+}
+
 TEST(LaterErasuresOfAHeldTag, SpareRecordsThatWereCopiedAfterTheBackup) {
   Rig rig;
   Client& client = rig.cluster.engine(0);

@@ -49,7 +49,8 @@ Erasure limited_to(const State& cut, Erasure erasure) {
 OldMetalogs::OldMetalogs(const Manifest& manifest, size_t file_bytes, uint64_t unix_ms)
     : manifest_(manifest), file_bytes_(file_bytes), last_fence_(fence_reached_by(manifest.state, unix_ms)) {}
 
-void OldMetalogs::read(Disk& folder, Address loop, bool is_newest) {
+void OldMetalogs::read(Disk& folder, Address loop, bool is_newest, const std::string& name) {
+  reading_ = name;
   FolderEnv env(manifest_.cluster, loop, folder);
   role_of(loop) == Role::kSequencer ? read_sequencer(env, is_newest) : read_storage(env, is_newest);
 }
@@ -64,7 +65,8 @@ void OldMetalogs::read_sequencer(Env& env, bool is_newest) {
   ends_.emplace_back(tip->index(), tip->incarnations());
   const wire::Carried carried = still_carried(env);
   take_fence(std::max(tip->last_fence(), carried.last_fence));
-  if (!continues_cut(tip->incarnations(), tip->index())) return;
+  if (!continues_cut(tip->incarnations(), tip->index()))
+    return note_stranded(tip->incarnations(), tip->erasures());
   take_erasures(tip->erasures(), carried);
   Coverage& coverage = coverage_[env.self];
   coverage.has_start |= !tip->incarnations().restored_after(manifest_.state.index());
@@ -88,7 +90,8 @@ void OldMetalogs::read_storage(Env& env, bool is_newest) {
   const Result<uint64_t> purged = storage::load_purged(env);
   const bool is_current =
       seen.incarnation == list->incarnations.current() && purged && *purged <= list->erasures.count();
-  if (!continues_cut(list->incarnations, is_current ? seen.index : list->index)) return;
+  if (!continues_cut(list->incarnations, is_current ? seen.index : list->index))
+    return note_stranded(list->incarnations, list->erasures);
   take_erasures(list->erasures, carried);
   has_complete_storage_ |= is_newest && is_current && !has_gap(list->erasures) &&
                            !list->incarnations.restored_after(manifest_.state.index());
@@ -103,6 +106,38 @@ void OldMetalogs::take_erasures(const Erasures& listed, const wire::Carried& car
   const uint64_t known = std::max(manifest_.state.erasures().count(), listed.compacted());
   for (uint64_t number = known + 1; number <= listed.count(); ++number) take_erasure(listed.at(number));
   for (const Erasure& erasure : carried.erasures) take_erasure(erasure);
+}
+
+void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures& listed) {
+  const Incarnations& own = manifest_.state.incarnations();
+  const auto last_shared = std::find_if(incarnations.kept.rbegin(), incarnations.kept.rend(),
+                                        [&](const auto& one) { return own.knows(one.id); });
+  if (last_shared == incarnations.kept.rend()) return;
+  const auto parted = last_shared.base();
+  if (parted == incarnations.kept.end() || !is_of_restore(parted->id)) return;
+  const auto own_next = std::next(own.find(last_shared->id));
+  const SeqNum shared = std::min(parted->tail_before,
+                                 own_next == own.kept.end() ? manifest_.state.tail() : own_next->tail_before);
+  for (uint64_t number = listed.compacted() + 1; number <= listed.count(); ++number) {
+    const Erasure& erasure = listed.at(number);
+    const SeqNum upto = std::min(erasure.upto, shared);
+    if (upto != SeqNum() && !manifest_.state.erasures().covers(erasure.tag, upto))
+      stranded_.push_back({reading_, erasure.tag, upto});
+  }
+}
+
+std::set<std::string> OldMetalogs::folders_with_stranded_erasures() const {
+  if (stranded_.empty()) return {};
+  std::map<TagKey, SeqNum> in_force;
+  const auto add = [&](const TagKey& tag, SeqNum upto) { in_force[tag] = std::max(in_force[tag], upto); };
+  for (const auto& [tag, upto] : manifest_.erased_tags) add(tag, upto);
+  for (const Erasure& erasure : manifest_.later_erasures) add(erasure.tag, erasure.upto);
+  for (const auto& [tag, erasure] : erasures_) add(tag, erasure.upto);
+  std::set<std::string> folders;
+  for (const Stranded& erasure : stranded_) {
+    if (in_force[erasure.tag] < erasure.upto) folders.insert(erasure.folder);
+  }
+  return folders;
 }
 
 void OldMetalogs::take_erasure(const Erasure& found) {

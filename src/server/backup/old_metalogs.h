@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/actor/env.h"
 #include "common/wire/carried.h"
@@ -18,7 +19,11 @@ class OldMetalogs {
 
   // Blocks, and changes no file. A folder that can't be read adds nothing, and one whose history isn't the
   // backup's adds no erasures. `is_newest` unless an earlier restore has set it aside.
-  void read(Disk& folder, Address loop, bool is_newest);
+  void read(Disk& folder, Address loop, bool is_newest, const std::string& name = "");
+  // Once all are read: the names of those with an erasure that this restore would undo. It followed the
+  // restore of another backup, and may cover records that this one has too. But its boundary is a place in
+  // the other history's logs, so it can't be carried.
+  std::set<std::string> folders_with_stranded_erasures() const;
 
   // For the new folders of the restore that begins this State.
   wire::Carried carried_to(const State& restored) const;
@@ -43,10 +48,17 @@ class OldMetalogs {
     bool has_gap = false;
   };
 
+  struct Stranded {
+    std::string folder;
+    TagKey tag;
+    SeqNum upto;  // No further than the two histories have the same records.
+  };
+
   void read_sequencer(Env& env, bool is_newest);
   void read_storage(Env& env, bool is_newest);
   bool continues_cut(const Incarnations& incarnations, MetaIndex index) const;
   void take_erasures(const Erasures& listed, const wire::Carried& carried);
+  void note_stranded(const Incarnations& incarnations, const Erasures& listed);
   void take_erasure(const Erasure& found);
   void take_fence(uint64_t fence);
   bool has_gap(const Erasures& listed) const { return listed.outdates(manifest_.state.erasures().count()); }
@@ -61,6 +73,8 @@ class OldMetalogs {
   bool has_read_fences_ = false;
   std::vector<std::pair<MetaIndex, Incarnations>> ends_;  // Of every metalog that was read.
   std::map<TagKey, Erasure> erasures_;
+  std::string reading_;
+  std::vector<Stranded> stranded_;
   uint64_t last_fence_;
   std::map<Address, Coverage> coverage_;
 };

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/join.hpp>
 #include <filesystem>
 
 #include "server/backup/restore.h"
@@ -97,6 +98,20 @@ std::vector<std::string> old_folders(const std::string& dir) {
   return all;
 }
 
+Status check_erasures_stay(const backup::OldMetalogs& old) {
+  const std::set<std::string> folders = old.folders_with_stranded_erasures();
+  if (folders.empty()) return {};
+  return Failure{text(
+      "this could bring erased data back, so nothing was changed here. Tags were erased after another backup "
+      "had "
+      "been restored, and those erasures can't be applied to this one. Restore that other backup again, or "
+      "one "
+      "that was taken since its restore. If you need this one, restore it into empty folders, and before any "
+      "client connects, erase again every tag that was erased since either backup. The erasures are listed "
+      "in ",
+      boost::join(folders, ", "))};
+}
+
 }  // namespace
 
 bool has_replaced_data(const std::string& dir) {
@@ -111,6 +126,7 @@ Status FolderRestore::build(Disk& folder, const Progress& progress) {
   for (const NodeConfig& node : nodes_) {
     if (status) read_old_folders(node);
   }
+  if (status) status = check_erasures_stay(old_metalogs_);
   // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
   for (const Role role : {Role::kSequencer, Role::kStorage}) {
     if (status) status = fill(role, folder, progress);
@@ -140,7 +156,7 @@ void FolderRestore::read_old_folders(const NodeConfig& node) {
   for (const std::string& dir : old_folders(dir_of(node))) {
     for (uint8_t loop = 0; loop < node.loops; ++loop) {
       if (const auto disk = RealDisk::for_reading(loop_folder(dir, loop)))
-        old_metalogs_.read(**disk, node.member().address(loop), dir == dir_of(node));
+        old_metalogs_.read(**disk, node.member().address(loop), dir == dir_of(node), dir);
     }
   }
 }

@@ -1,10 +1,10 @@
 """Two backups of one log both have a person's record. The older one is restored, and the person's tag is
-erased there. The newer one is then restored on the same disks. Right: the data stays erased. --control: the
-older one is restored again.
+erased there. The newer one is then restored on the same disks. Right: the data stays erased, even if that
+takes a refusal, which must say why. --control: the older one is restored again, which must work.
 """
 
 import metalog
-from kit.case import CONTROL, given, scratch, verdict
+from kit.case import BIN, CONTROL, given, run, scratch, verdict
 from kit.hosts import Local
 
 root = scratch()
@@ -17,9 +17,9 @@ def connect():
 
 def restore(name):
     c.must("down")
-    said = c.must("restore", f"{root}/{name}")
+    status, said = run(BIN, "restore", f"{root}/{name}", "--dir", c.dir)
+    given(status == 0 or (name == "newer" and "could bring erased data back" in said), said)
     c.must("up")
-    return said
 
 
 seq = connect().append("person/7", "1 Park Row").seq
@@ -28,7 +28,6 @@ connect().append("other", "")
 c.must("backup", root + "/newer")
 restore("older")
 connect().erase("person/7")
-said = restore("older" if CONTROL else "newer")
+restore("older" if CONTROL else "newer")
 data = connect().by_seq(seq).data
-given(not data or "erase those tags again" in said, f"it didn't even warn: {said}")
 verdict(not data, f"the record has {data}")
