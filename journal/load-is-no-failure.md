@@ -62,3 +62,5 @@ A peer should perhaps say in its own probes which large one it last got.
 
 ## How these meet the rest
 They change only when a message is sent and when a primary is replaced, so trims, holds, erasures, restores, quotas and late attempts see nothing new. Only the large probe is a new format, and it waits for cluster version 3. The simulator's random runs reach all but that probe's failure.
+
+The scripts that traced the drill are in the history, at 10783160.

@@ -187,3 +187,7 @@ They meet in three places. `Answerer::answer` keeps its contract. `loads_finishe
 - The prototype's fetches waited at their page, which is cheaper than looking again after each load. If `DiskLine` costs too much, the scheduler should wake a place only for its own read. Waiting appends need the same.
 - The SDKs' guarded appends and signals also look records up by ID, and those still use the index. Count their reads before deciding whether pages should answer them.
 - Deleting large files may delay the log's syncs. Reusing them would avoid that, but a torn stripe could then hide old data from a purge.
+
+## Where the unfinished code is
+None of these is in the tree, but each is in the history. The prototype of pages is 8f24398d.
+Three small fixes are written and unmeasured: 5bd0c405 gives the filter of request IDs its own bits, and fails `IndexCost.MemoryAndDiskForEachPostingAreBounded`; e801f9de lets the reads' depth follow the writes' latency; and 529d2c2e lets a pass wait.
