@@ -19,8 +19,9 @@ void FetchBatch::add(Address from, const wire::Fetch& fetch) {
 }
 
 void FetchBatch::serve() {
-  if (count_ == 0) return;
   context_.counters.fetches += count_;
+  context_.pages.resume([this](Address from, const wire::Fetch& fetch) { add(from, fetch); });
+  if (count_ == 0) return;
   size_t answer_bytes = 0;
   for (size_t first = 0; first < count_; first += kGroupSize)
     serve(std::span(items_).subspan(first, std::min(kGroupSize, count_ - first)), answer_bytes);
@@ -42,6 +43,8 @@ void FetchBatch::serve(std::span<Item> group, size_t& answer_bytes) {
     const auto& [from, fetch] = group[i];
     if (fetchers[i] == nullptr) {
       Fetcher::refuse(context_, from, fetch);
+    } else if (context_.pages.park(from, fetch)) {
+      continue;
     } else if (answer_bytes < kMaxTurnBytes && fetchers[i]->serve_usual(from, fetch, reply_)) {
       answer_bytes += reply_.items.size();
     } else {

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "common/actor/folder_owner.h"
+#include "common/base/knob.h"
 #include "server/routing/gateways.h"
 #include "server/routing/grid.h"
 #include "server/storage/anchor.h"
@@ -74,7 +75,7 @@ class Storage final : public Actor, private Feed::Listener {
                .is_near = std::bind_front(&Storage::is_gateway_of, this),
                .anchored = anchor.seen()},
               *this),
-        live_(env, *log_, options.log.recent_bytes, options.live_bytes),
+        live_(env, *log_, options.log.recent_bytes, knob("X_PAGES", 0) > 0 ? 0 : options.live_bytes),
         held_disk_(env, options.log.capacity_bytes),
         context_{env,
                  feed_,
@@ -148,6 +149,7 @@ class Storage final : public Actor, private Feed::Listener {
       poll_replicas();
       if (held_disk_.has_orphans() && !withheld_) review_orphans();
       live_.poll();
+      context_.pages.poll();
       if (!withheld_) purger_.poll(given_up_.any());
       // The first checkpoint removes the files of an index that couldn't be opened.
       if (!withheld_ || !index_->checkpoint_state().empty()) checkpointer_.poll();
@@ -219,6 +221,7 @@ class Storage final : public Actor, private Feed::Listener {
     health.gauge("storage_queued_batches", "Batches whose links wait for their turn.",
                  context_.link_line.size());
     live_.describe(health);
+    context_.pages.describe(health);
     held_disk_.describe(health);
     purger_.describe(health);
     log_->describe(health);

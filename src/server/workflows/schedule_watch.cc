@@ -1,5 +1,6 @@
 #include "server/workflows/schedule_watch.h"
 
+#include "common/base/knob.h"
 #include "server/workflows/request_parts.h"
 
 namespace metalog::dispatcher {
@@ -32,6 +33,7 @@ void look_for_schedules(Log& log, const std::optional<KnownSchedules>& known,
   log.read(client::Read::latest(kAnnouncementsTag), [=, &log](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
     const uint64_t announcement = page && !page->empty() ? page->first()->seq : 0;
+    if (knob("X_NOWALK", 0) != 0) return done(KnownSchedules{false, announcement});
     known && known->announcement == announcement ? done(*known) : walk(log, "", announcement, done);
   });
 }

@@ -70,6 +70,7 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range, SeqN
     if (change.record >= end.records) continue;  // No primary writes one without its record.
     const SeqNum seq = seq_range->seq_of(change.record);
     may_hold(change.entry.change) ? settle_hold(change, seq) : holds_.add_release(change.entry.tag, seq);
+    if (!may_hold(change.entry.change)) const_cast<Context&>(context_).pages.drop(change.entry.tag);
   }
   for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front())
     settle_command(commands_.front(), through);

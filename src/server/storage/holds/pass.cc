@@ -66,9 +66,9 @@ void Pass::copy() {
   }
   turn_bytes_ = 0;
   bool goes_on = true;
-  context_.index.expect_key_order(true);
+  context_.index.expect_key_order(context_.is_passing = true);
   while (goes_on && !turn_is_over() && fill_window()) goes_on = advance_window();
-  context_.index.expect_key_order(false);
+  context_.index.expect_key_order(context_.is_passing = false);
   // The next pass may go by a later trim, which the peers have followed already.
   if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
   if (window_.empty() && gathered_.empty()) {

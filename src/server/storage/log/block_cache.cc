@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "common/base/knob.h"
 #include "server/storage/log/segment_file.h"
 
 namespace metalog::wal {
@@ -12,7 +13,7 @@ namespace {
 constexpr size_t kBlocksPerRead = 16;
 constexpr size_t kMaxRunning = 128;
 // A write waits behind the reads that the disk already has.
-constexpr size_t kMaxRunningBesideWrites = 12;
+const size_t kMaxRunningBesideWrites = knob("X_DEPTH", 12);
 // A log that has just written will write again before a deep queue has drained.
 constexpr Duration kWriteMemory = 50ms;
 constexpr size_t kMaxLoadingBlocks = 16384;

@@ -67,7 +67,9 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
     size_bytes += location.size_bytes;
     if (size_bytes > std::min<size_t>(fetch.limit_bytes, kMaxUsualBytes)) return false;
     const Bytes record = intact_record_in(
-        context_.live.is_old(location) ? context_.live.find(location) : context_.log.read_recent(location));
+        is_paged(location)               ? paged_entry(location)
+        : context_.live.is_old(location) ? context_.live.find(location)
+                                         : context_.log.read_recent(location));
     if (record.empty()) return false;
     append_item(items_, seq, time_ms, record);
   }
@@ -132,6 +134,13 @@ Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::Fe
     return fetch.backward ? Lookup::kReady : skip_erased(fetch, snapshot, reply);
   keep_live(fetch);
   reply.more = taken < found || found == wanted;
+  // What a cold fetch had to gather is kept together from now on.
+  if (context_.pages.is_on() && !fetch.backward && !reply.more && !postings_.empty() &&
+      !is_paged(postings_[0].location) && fetch.upto == SeqNum::max() &&
+      snapshot == history_.replica_log().through() && !reply.open_links &&
+      history_.replica_log().ordering().primary == context_.env.self &&
+      history_.replica_log().links().of_tag(fetch.tag) == nullptr)
+    context_.pages.gather(fetch.tag, fetch.after, postings_, stored_);
   const Lookup lookup = fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
   const bool is_page = lookup == Lookup::kReady && reply.status == wire::FetchStatus::kOk;
   return is_page && fetch.follows ? check_forgotten(fetch, reply) : lookup;
@@ -176,6 +185,7 @@ void Answerer::add_item(const wire::Fetch& fetch, const Posting& posting, const 
 
 // The limit may be far more than fits in an answer, so the first postings' sizes say how many to look for.
 Lookup Answerer::find_page(const wire::Fetch& fetch, PostingRange range) {
+  if (const std::optional<Lookup> lookup = history_.find_paged(fetch.tag, range, postings_)) return *lookup;
   const size_t wanted = range.limit;
   for (range.limit = std::min(wanted, kSamplePostings);;) {
     const Lookup lookup = history_.find_held(fetch.tag, range, postings_);
@@ -243,6 +253,10 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
     total_bytes += location.size_bytes;
     const bool is_old = context_.live.is_old(location);
     Bytes& stored = stored_.emplace_back();
+    if (is_paged(location)) {
+      stored = paged_entry(location);
+      continue;
+    }
     if (is_old && from_log_.size() < kMaxLiveMisses) stored = context_.live.find(location);
     if (!is_copy(location)) {
       // The index has seen to the first few.

@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 
+#include "common/base/knob.h"
 #include "common/base/round_robin.h"
 #include "common/wire/tenant.h"
 #include "server/storage/log/log.h"
@@ -71,8 +72,8 @@ class DiskLine {
 
  private:
   // Enough to keep the disk busy. More would only make turns longer, and delay the other lane.
-  static constexpr size_t kMaxLoading = 128;
-  static constexpr size_t kMaxLoadingBlocks = 384;
+  static inline const size_t kMaxLoading = knob("X_LOADING", 128);
+  static inline const size_t kMaxLoadingBlocks = 3 * kMaxLoading;
   static constexpr size_t kBusyBlocks = 128;
   // In each round. A page of a long read costs as much as dozens of short tags.
   static constexpr std::array<size_t, kLanes> kTurns{64, 32, 1};

@@ -100,9 +100,8 @@ void Fetcher::serve_announced() {
   if (fetch.lists_held || fetch.tag == kWholeShard || !fetch.id.empty() || fetch.limit == 0 ||
       through < least_through(fetch) || (through < fetch.upto && is_far_behind()) ||
       replica_log_.links().of_tag(fetch.tag) != nullptr ||
-      !context_.index.glance(replica_log_.shard(), fetch.tag,
-                             {fetch.after, std::min(fetch.upto, through), fetch.limit, fetch.backward},
-                             glance)) {
+      !history_.glance(fetch.tag, {fetch.after, std::min(fetch.upto, through), fetch.limit, fetch.backward},
+                       glance)) {
     return false;
   }
   begin_reply(fetch, history_.unlinked_coverage(fetch.tag, glance.first_pending), reply);

@@ -43,7 +43,33 @@ Lookup TagHistory::find(const TagKey& tag, const PostingRange& range, std::vecto
   return Lookup::kReady;
 }
 
+std::optional<Lookup> TagHistory::find_paged(const TagKey& tag, const PostingRange& range,
+                                             std::vector<Posting>& found) {
+  if (!context_.pages.is_on() || range.after >= range.upto || range.limit == 0 ||
+      replica_log_.links().of_tag(tag) != nullptr || context_.is_passing)
+    return std::nullopt;
+  return context_.pages.find(tag, range, found);
+}
+
+bool TagHistory::glance(const TagKey& tag, PostingRange range, Glance& glance) {
+  PostingRange paged = range;
+  if (!range.backward || range.limit > Glance::kMaxPostings) paged.limit = Glance::kMaxPostings + 1;
+  std::vector<Posting>& found = context_.paged_postings;
+  const std::optional<Lookup> lookup = find_paged(tag, paged, found);
+  if (!lookup) return context_.index.glance(replica_log_.shard(), tag, range, glance);
+  if (lookup != Lookup::kReady || found.size() > Glance::kMaxPostings) return false;
+  glance.count = found.size();
+  range.backward ? std::ranges::copy(found, glance.postings.begin()).out
+                 : std::ranges::reverse_copy(found, glance.postings.begin()).out;
+  glance.first_pending = context_.index.first_pending(replica_log_.shard(), tag);
+  return true;
+}
+
 Lookup TagHistory::find_one(const TagKey& tag, const PostingRange& range, SeqNum& seq) {
+  if (const std::optional<Lookup> lookup = find_paged(tag, range, scratch_)) {
+    seq = scratch_.empty() ? SeqNum() : scratch_.front().seq;
+    return *lookup;
+  }
   if (range.backward && range.after < range.upto && replica_log_.links().of_tag(tag) == nullptr)
     return context_.index.find_newest(replica_log_.shard(), tag, range.after, range.upto, seq);
   const Lookup lookup = find(tag, range, scratch_);

@@ -30,11 +30,15 @@ class TagHistory {
     return {replica_log_.through(), replica_log_.hold_changes().first_command(tag, clear),
             replica_log_.max_seq() > replica_log_.through()};
   }
+  // As Index::glance, from the tag's page if it has one.
+  bool glance(const TagKey& tag, PostingRange range, Glance& glance);
+  std::optional<Lookup> find_paged(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   // Trimmed postings are not left out.
   Lookup find(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
   // The same with the held copies, for a range that the tag's hold keeps.
   Lookup find_held(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
 
+  const ReplicaLog& replica_log() const { return replica_log_; }
   const Holds& holds() const { return replica_log_.holds(); }
   Lookup hold(const TagKey& tag, Hold& hold);
   // The same, but cheaper: it gives no hold for a tag that no trim has reached.

@@ -47,7 +47,7 @@ bool Admission::admits_as_usual(const Proposal& proposal) {
   Glance& last = context_.glance;
   if (if_last && (*if_last < std::max(trims.before, context_.state().coming_forgetting()) ||
                   replica_log_.links().of_tag(tag) != nullptr ||
-                  !context_.index.glance(replica_log_.shard(), tag, {.limit = 1, .backward = true}, last) ||
+                  !history_.glance(tag, {.limit = 1, .backward = true}, last) ||
                   last.first_pending != Offset::max() || last.count == 0 || last.postings[0].seq != if_last))
     return false;
   CHECK(!context_.checks_short_paths || rule(proposal).kind != Ruling::Kind::kAnswer);
@@ -56,6 +56,11 @@ bool Admission::admits_as_usual(const Proposal& proposal) {
 }
 
 bool Admission::is_new_id(const TagKey& tag, uint32_t id_hash) {
+  if (context_.pages.lacks_id(tag, id_hash)) {
+    pending_.clear();
+    context_.index.find_pending(replica_log_.shard(), tag, id_hash, pending_);
+    return pending_.empty();
+  }
   return context_.index.lacks_id(replica_log_.shard(), tag, id_hash) &&
          lacks_id(replica_log_.holds().file(), tag, id_hash);
 }

@@ -20,6 +20,7 @@
 #include "server/storage/rations.h"
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/reads/live_records.h"
+#include "server/storage/reads/tag_pages.h"
 #include "server/storage/replica/known_owners.h"
 #include "server/storage/replica/stamp.h"
 
@@ -76,7 +77,7 @@ struct Context {
   }
   // Changes whenever a lookup that had to wait is worth repeating.
   uint64_t loads_finished() const {
-    return log.loads_finished() + index.loads_finished() + held_disk.loads_finished();
+    return log.loads_finished() + index.loads_finished() + held_disk.loads_finished() + pages.loads_finished();
   }
 
   template <class T>
@@ -121,6 +122,8 @@ struct Context {
   HeldDisk& held_disk;
   uint64_t id_grace_records = 0;  // These two are as in StorageOptions.
   bool checks_short_paths = false;
+  TagPages pages{env};
+  std::vector<Posting> paged_postings;
   Rations rations{log};
   DiskLine disk_line{log};
   BulkReader bulk_reader{log};
@@ -150,6 +153,7 @@ struct Context {
   uint64_t checkpoints_begun = 0;
   uint64_t checkpoints_done = 0;
   bool reads_hang = false;
+  bool is_passing = false;
   uint64_t anchored_erasures = 0;  // The loop follows no metalog that lacks one of so many.
   bool awaits_anchor = false;      // A batch was refused for that in this turn.
   uint64_t purged = 0;             // The files and the caches have no data of so many erasures.

@@ -5,6 +5,29 @@
 #include "server/storage/holds/held_estimate.h"
 
 namespace metalog::storage {
+namespace {
+
+// Only a record's home tag gets a page, and only on the primary.
+void add_to_pages(Context& context, ShardId shard, bool is_primary) {
+  for (const auto& [tag, posting] : context.settled_postings) {
+    const Bytes bytes = is_primary && posting.id_hash != 0 ? context.log.read_recent(posting.location) : Bytes();
+    Entry entry;
+    if (Bytes rest = bytes; bytes.empty() || !take_entry(rest, entry) ||
+                            (!entry.record.also.empty() && context.key_of(entry.record.tag) != tag)) {
+      context.pages.drop(tag);
+      continue;
+    }
+    SeqNum after = posting.seq - 1;
+    if (SeqNum before; !context.pages.has(tag)) {
+      context.index.allow_loads(false);
+      if (context.index.find_newest(shard, tag, {}, after, before) == Lookup::kReady) after = before;
+      context.index.allow_loads(true);
+    }
+    context.pages.add(tag, after, posting, bytes);
+  }
+}
+
+}  // namespace
 
 ReplicaLog::ReplicaLog(Context& context, ShardId shard, SavedReplicaLog saved, const SavedHolds& holds,
                        const SavedOutcomes& outcomes)
@@ -285,6 +308,7 @@ bool ReplicaLog::settle(const PendingBatch& batch) {
   hold_changes_.settle(batch.end, seq_range, through_before);
   for (const Offset link : batch.outcome_entries) {
     max_seq_ = std::max(max_seq_, links_.close(link, context_.settled_postings));
+    for (const TaggedPosting& linked : context_.settled_postings) context_.pages.drop(linked.tag);
     sample_for_holds(context_.log, holds_, context_.settled_postings);
   }
 
@@ -307,6 +331,7 @@ void ReplicaLog::settle_postings(Offset end, const SeqRange& numbers) {
   std::vector<TaggedPosting>& settled = context_.settled_postings;
   context_.index.order_pending(shard_, end, numbers, settled);
   context_.live.on_settled(settled, is_read_here());
+  if (context_.pages.is_on()) add_to_pages(context_, shard_, ordering().primary == context_.env.self);
   sample_for_holds(context_.log, holds_, settled);
 }
 

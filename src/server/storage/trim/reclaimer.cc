@@ -1,5 +1,7 @@
 #include "server/storage/trim/reclaimer.h"
 
+#include "common/base/knob.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -166,6 +168,8 @@ void Reclaimer::tell_index() {
 bool Reclaimer::has_waited(const Awaited& awaited) const {
   const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
   const uint64_t added = context_.state().tail() - awaited.tail;
+  // A scaled run counts the wait in records, since its shipments live for seconds and not for hours.
+  if (static const uint64_t wait = knob("X_COPY_AFTER", 0); wait > 0) return added >= wait;
   if (context_.env.now >= awaited.seen_at + kLongestCopyDelay) return true;
   if (added < std::max(context_.id_grace_records, kept / 4)) return false;
   return added >= kept || kept < kCheapCopyRecords || !replica_log_.holds().any() ||

@@ -1,5 +1,6 @@
 #include "server/storage/index/files/run_writer.h"
 
+#include "common/base/knob.h"
 #include "common/wire/codec.h"
 
 namespace metalog::tag_index {
@@ -11,7 +12,7 @@ constexpr size_t kWriteBytes = 256 * kKiB;
 // At 16 bits a key, a filter is wrong about once in a thousand. Both filters share a budget for each
 // posting, which bounds memory. Tags come first, so IDs run short only where nearly every tag has one record.
 constexpr size_t kBitsPerKey = 16;
-constexpr size_t kBitsPerPosting = 17;
+const size_t kBitsPerPosting = knob("X_FILTER_BITS", 17);
 constexpr size_t kLeastUsefulBitsPerKey = 4;
 
 size_t id_filter_bits(size_t postings, size_t tags, size_t ids) {
