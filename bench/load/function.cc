@@ -1,6 +1,18 @@
 #include "bench/load/function.h"
 
+#include "common/wire/record.h"
+
 namespace metalog::bench {
+namespace {
+
+// It follows from the seed, so that a record which is sent again is the same.
+size_t record_bytes_of(const Settings& settings, uint64_t seed) {
+  Random random(seed ^ settings.record_bytes << 32);
+  const double bytes = static_cast<double>(settings.record_bytes) * draw(settings.sizes, random);
+  return std::clamp(static_cast<size_t>(bytes), kLeastDataBytes, kMaxDataBytes);
+}
+
+}  // namespace
 
 void Function::enlist(size_t number) {
   number_ = number;
@@ -17,6 +29,10 @@ bool Function::start(Time due) {
 void Function::complete_step(Time now) {
   step_.ended = now;
   generator_.meter().note_step(step_);
+}
+
+void Function::complete_cold_resume(Time now) {
+  generator_.meter().note_cold_resume({step_.began, now, step_.in_focus});
 }
 
 Function::Call Function::send(Channel& channel, client::Read&& read, Time began,
@@ -36,7 +52,7 @@ Function::Call Function::send(Channel& channel, client::Append&& append, uint64_
     if (plan_.shard_of(tag) != plan_.shard_of(append.tag)) call.work = Work::kSpanningAppend;
   }
   step_.in_focus |= call.in_focus;
-  append.data = make_data(generator_.scratch(), seed, plan_.settings.record_bytes);
+  append.data = make_data(generator_.scratch(), seed, record_bytes_of(plan_.settings, seed));
   append.timeout = generator_.patience(began);
   channel.append(append, std::move(done));
   return call;

@@ -58,6 +58,8 @@ class Function {
   void note_wrong(Flaw flaw, Bytes tag, const AppendReply& reply);
   // Counts the step as done.
   void complete_step(Time now);
+  // The step began with the replay of a cold shipment, which has now ended.
+  void complete_cold_resume(Time now);
   // Frees the function, whether or not the step was completed.
   void rest(Time now) { generator_.on_idle(*this, now); }
 

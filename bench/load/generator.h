@@ -20,12 +20,14 @@ class Generator;
 class Job {
  public:
   virtual ~Job() = default;
+  // Does what takes time, before the run's clock starts.
+  virtual Status prepare() { return {}; }
   // Is called on the generator's thread.
   virtual std::unique_ptr<Function> make_function(Generator& generator) = 0;
   // Starts any work that the job does on a loop beside the generators.
   virtual Status attend(boost::asio::io_context& /*context*/) { return {}; }
   // Is called once that loop has stopped for good.
-  virtual void finish(Results& /*results*/) {}
+  virtual Status finish(Results& /*results*/) { return {}; }
 };
 
 // Where a step's operations go.

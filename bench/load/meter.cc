@@ -48,6 +48,12 @@ void Meter::note_step(const Timing& span) {
   results_.duration_ns = (span.ended - plan_.begin).count();
 }
 
+void Meter::note_cold_resume(const Timing& span) {
+  if (!is_measured(span.began)) return;
+  latencies_of(span).cold_resume.add(span.ended - span.began);
+  if (span.ended - span.began > kSlowResumeAfter) ++results_.totals.slow_cold_resumes;
+}
+
 void Meter::note_records(size_t count, Time now) {
   if (is_measured(now)) results_.totals.records += count;
 }

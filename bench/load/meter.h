@@ -21,6 +21,7 @@ class Meter {
   void note_operation(Work work, const Timing& span);
   void note_arrival(Time due);
   void note_step(const Timing& span);
+  void note_cold_resume(const Timing& span);
   void note_records(size_t count, Time now);
   void note_error(const client::Error& error, Time now);
 

@@ -18,10 +18,6 @@ constexpr size_t kMaxNameBytes = 40;
 constexpr double kFunctionsPerThread = 1000;
 constexpr double kStepsPerSecondPerThread = 200'000;
 
-bool is_timed(JobKind job) {
-  return job != JobKind::kFill && job != JobKind::kReplay && job != JobKind::kScan;
-}
-
 Status validate(const Settings& settings) {
   if (settings.index >= std::max<size_t>(settings.generators.size(), 1)) {
     return Failure{"--index must be a place in --generators, from 0"};
@@ -33,8 +29,14 @@ Status validate(const Settings& settings) {
     return Failure{text("--name has more than ", kMaxNameBytes, " bytes")};
   if (settings.burst_rate > 0 && settings.rate == 0) return Failure{"--burst-rate needs --rate"};
   if (!is_timed(settings.job) && (settings.rate > 0 || settings.trim_keep_seconds > 0)) {
-    return Failure{"fill, replay and scan take neither --rate nor --trim"};
+    return Failure{"fill, replay, scan, age and resume take neither --rate nor --trim"};
   }
+  const bool needs_file = settings.job == JobKind::kAge || settings.job == JobKind::kResume;
+  if (needs_file && !settings.is_deep()) return Failure{"age and resume need --shipments"};
+  if (settings.job == JobKind::kSteps) return {};
+  if (settings.is_deep() && !needs_file) return Failure{"--shipments is for the main job, age and resume"};
+  if (settings.cold_fraction || settings.wake_steps > 0)
+    return Failure{"--cold and --wake are only for the main job"};
   return {};
 }
 
@@ -75,24 +77,6 @@ Status ask_cluster(Plan& plan) {
   return {};
 }
 
-Status set_times(Plan& plan) {
-  const Settings& settings = plan.settings;
-  const Time now = client::clock_now();
-  const Duration unix_now = std::chrono::system_clock::now().time_since_epoch();
-  const bool is_set = settings.start_at_unix_seconds > 0;
-  const Duration unix_start = is_set ? from_seconds(settings.start_at_unix_seconds) : unix_now;
-  const Duration warmup = is_timed(settings.job) ? from_seconds(settings.warmup_seconds) : 0s;
-  if (unix_now - unix_start > warmup) {
-    return Failure{text("--start-at passed ", to_seconds(unix_now - unix_start), " s ago")};
-  }
-  plan.start_unix_ns = unix_start.count();
-  plan.start = now + (unix_start - unix_now);
-  plan.begin = plan.start + warmup;
-  plan.end =
-      is_timed(settings.job) && !settings.until_signal ? plan.begin + from_seconds(settings.seconds) : kNever;
-  return {};
-}
-
 }  // namespace
 
 client::Options Plan::options_from(size_t engine) const {
@@ -116,10 +100,26 @@ Result<Plan> Plan::make(const Settings& settings) {
   if (const Status valid = validate(settings); !valid) return valid.failure();
   Plan plan{.settings = settings, .threads = threads_for(settings)};
   if (const Status asked = ask_cluster(plan); !asked) return asked.failure();
-  if (const Status set = set_times(plan); !set) return set.failure();
-  const uint64_t salt = plan.processes() > 1 ? settings.seed : std::random_device()();
-  plan.run_name = Name({}, hash64(encoded(plan.start_unix_ns), salt) >> 16).view();
+  std::random_device device;
+  const uint64_t salt = plan.processes() > 1 ? settings.seed : uint64_t{device()} << 32 | device();
+  plan.run_name = Name({}, hash64(encoded(from_seconds(settings.start_at_unix_seconds).count()), salt) >> 16).view();
   return plan;
+}
+
+Status Plan::start_clock() {
+  const Time now = client::clock_now();
+  const Duration unix_now = std::chrono::system_clock::now().time_since_epoch();
+  const bool is_set = settings.start_at_unix_seconds > 0;
+  const Duration unix_start = is_set ? from_seconds(settings.start_at_unix_seconds) : unix_now;
+  const Duration warmup = is_timed(settings.job) ? from_seconds(settings.warmup_seconds) : 0s;
+  if (unix_now - unix_start > warmup) {
+    return Failure{text("--start-at passed ", to_seconds(unix_now - unix_start), " s ago")};
+  }
+  start_unix_ns = unix_start.count();
+  start = now + (unix_start - unix_now);
+  begin = start + warmup;
+  end = is_timed(settings.job) && !settings.until_signal ? begin + from_seconds(settings.seconds) : kNever;
+  return {};
 }
 
 }  // namespace metalog::bench

@@ -13,6 +13,8 @@ namespace metalog::bench {
 struct Plan {
   // Checks the settings, and asks the cluster for its ID, its tail and its shards.
   static Result<Plan> make(const Settings& settings);
+  // Sets the times below. It comes last, so that no preparation counts as part of the run.
+  Status start_clock();
 
   // For a session that prefers this one of the settings' endpoints. Past the last come the fallbacks.
   client::Options options_from(size_t engine) const;

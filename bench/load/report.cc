@@ -1,5 +1,6 @@
 #include "bench/load/report.h"
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -55,7 +56,8 @@ Json json_of(const Latencies& latencies) {
   return {{"append_ms", json_of(latencies.append)},
           {"spanning_append_ms", json_of(latencies.spanning_append)},
           {"read_ms", json_of(latencies.read)},
-          {"step_ms", json_of(latencies.step)}};
+          {"step_ms", json_of(latencies.step)},
+          {"cold_resume_ms", json_of(latencies.cold_resume)}};
 }
 
 Json json_of(const Window& window, bool has_focus) {
@@ -100,6 +102,27 @@ void add_cpu(Json& json, const Results& results) {
   json["generator_cpu_us_per_step"] = ratio(results.totals.generator_cpu_us, steps);
 }
 
+// One of these two usually bounds a result.
+void add_disk_and_loop(Json& json, const Results& results) {
+  const double seconds = seconds_of(results.duration_ns);
+  const auto steps = static_cast<double>(results.totals.steps);
+  json["disk"] = Json();
+  if (const auto& disk = results.disk) {
+    json["disk"] = {{"reads_per_s", ratio(disk->reads, seconds)},
+                    {"read_bytes_per_s", ratio(disk->read_bytes, seconds)},
+                    {"writes_per_s", ratio(disk->writes, seconds)},
+                    {"written_bytes_per_s", ratio(disk->written_bytes, seconds)},
+                    {"reads_per_step", ratio(disk->reads, steps)},
+                    {"read_bytes_per_step", ratio(disk->read_bytes, steps)},
+                    {"written_bytes_per_step", ratio(disk->written_bytes, steps)}};
+  }
+  json["counted_disk_reads_per_step"] = json["busiest_loop"] = Json();
+  if (results.loop_busy_us.empty()) return;
+  const NamedCount busiest = std::ranges::max(results.loop_busy_us, {}, &NamedCount::value);
+  json["busiest_loop"] = {{"name", busiest.name}, {"busy", ratio(busiest.value, seconds * 1e6)}};
+  json["counted_disk_reads_per_step"] = ratio(results.totals.counted_disk_reads, steps);
+}
+
 void add_counts(Json& json, const Results& results) {
   const Totals& totals = results.totals;
   Json errors = Json::object();
@@ -110,6 +133,7 @@ void add_counts(Json& json, const Results& results) {
                {"errors_by_name", errors},
                {"first_error", results.first_error},
                {"shed", totals.shed},
+               {"slow_cold_resumes", totals.slow_cold_resumes},
                {"retries", totals.retries},
                {"resends", totals.resends},
                {"stale_conditions", totals.stale_conditions},
@@ -159,6 +183,7 @@ Json summary_of(const Results& results) {
   for (const Window& window : results.windows) whole.merge(window);
   json.update(json_of(whole, results.identity.has_focus));
   add_cpu(json, results);
+  add_disk_and_loop(json, results);
   add_counts(json, results);
   add_windows(json, results);
   json["timeline"] = timeline_of(results);
@@ -169,10 +194,11 @@ double number(const Json& value) { return value.is_number() ? value.get<double>(
 
 std::string latency_rows(const Json& latencies, const std::string& prefix) {
   std::string out;
-  for (const std::string kind : {"append", "spanning_append", "read", "step"}) {
+  for (std::string kind : {"append", "spanning_append", "read", "step", "cold_resume"}) {
     const Json& row = latencies[kind + "_ms"];
     if (row["count"] == 0) continue;
-    out += fmt::format("  {:<22}", prefix + (kind == "spanning_append" ? "spanning append" : kind));
+    std::ranges::replace(kind, '_', ' ');
+    out += fmt::format("  {:<22}", prefix + kind);
     for (const char* column : {"mean", "p50", "p99", "p999", "max"}) {
       out += fmt::format("{:>10.2f}", number(row[column]));
     }
@@ -191,6 +217,23 @@ std::string cpu_line(const Json& json) {
     out += "), ";
   }
   return out + fmt::format("generator {:.1f} us\n", number(json["generator_cpu_us_per_step"]));
+}
+
+std::string disk_and_loop_lines(const Json& json) {
+  std::string out;
+  if (const Json& disk = json["disk"]; !disk.is_null()) {
+    out += fmt::format(
+        "disk: {:.0f} reads/s of {:.0f} MB/s, {:.0f} writes/s of {:.0f} MB/s; a step: {:.2f} reads of {:.1f} kB, "
+        "{:.1f} kB written\n",
+        number(disk["reads_per_s"]), number(disk["read_bytes_per_s"]) / 1e6, number(disk["writes_per_s"]),
+        number(disk["written_bytes_per_s"]) / 1e6, number(disk["reads_per_step"]),
+        number(disk["read_bytes_per_step"]) / 1e3, number(disk["written_bytes_per_step"]) / 1e3);
+  }
+  if (const Json& loop = json["busiest_loop"]; !loop.is_null()) {
+    out += fmt::format("busiest loop: {}, {:.0f}% of the time\n", loop["name"].get<std::string>(),
+                       100 * number(loop["busy"]));
+  }
+  return out;
 }
 
 std::string trouble_lines(const Json& json, const Results& results) {
@@ -229,7 +272,7 @@ std::string text_report(const Results& results) {
   out +=
       fmt::format("windows within the latency limits: {} of {}\n",
                   results.windows.size() - json["windows_over_limits"].get<size_t>(), results.windows.size());
-  return out + cpu_line(json) + trouble_lines(json, results);
+  return out + cpu_line(json) + disk_and_loop_lines(json) + trouble_lines(json, results);
 }
 
 }  // namespace metalog::bench

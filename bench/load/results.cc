@@ -2,17 +2,13 @@
 
 #include <algorithm>
 #include <boost/pfr/core.hpp>
-#include <fstream>
-#include <sstream>
 
-#include "common/base/hash.h"
-#include "common/base/text.h"
-#include "common/wire/codec.h"
+#include "bench/load/checked_file.h"
 
 namespace metalog::bench {
 namespace {
 
-constexpr Bytes kFileHeader = "metalog-bench 2\n";
+constexpr Bytes kFileHeader = "metalog-bench 3\n";
 constexpr size_t kMostExamples = 10;
 
 template <class T>
@@ -34,6 +30,7 @@ void Latencies::merge(const Latencies& other) {
   spanning_append.merge(other.spanning_append);
   read.merge(other.read);
   step.merge(other.step);
+  cold_resume.merge(other.cold_resume);
 }
 
 void Window::merge(const Window& other) {
@@ -81,6 +78,8 @@ Status Results::merge(const Results& other) {
   merge_each(timeline, other.timeline);
   for (const NamedCount& count : other.errors) add_to(errors, count.name, count.value);
   for (const NamedCount& count : other.server_cpu_us) add_to(server_cpu_us, count.name, count.value);
+  for (const NamedCount& count : other.loop_busy_us) add_to(loop_busy_us, count.name, count.value);
+  if (!disk) disk = other.disk;
   wrong_examples.insert(wrong_examples.end(), other.wrong_examples.begin(), other.wrong_examples.end());
   wrong_examples.resize(std::min(wrong_examples.size(), kMostExamples));
   if (first_error.empty()) first_error = other.first_error;
@@ -98,29 +97,10 @@ uint64_t Results::error_count() const {
   return total;
 }
 
-Status Results::save(const std::string& path) const {
-  const std::string body = encoded(*this);
-  std::ofstream file(path, std::ios::binary | std::ios::trunc);
-  file << kFileHeader << encoded(hash64(body)) << body;
-  file.close();
-  if (!file) return Failure{text("cannot write ", path)};
-  return {};
-}
+Status Results::save(const std::string& path) const { return save_checked(path, kFileHeader, encoded(*this)); }
 
 Result<Results> Results::load(const std::string& path) {
-  const std::ifstream file(path, std::ios::binary);
-  if (!file) return Failure{text("cannot open ", path)};
-  std::ostringstream stream;
-  stream << file.rdbuf();
-  const std::string contents = stream.str();
-  const Failure unusable{text(path, " is damaged, or is not a result file of this version")};
-  if (!contents.starts_with(kFileHeader)) return unusable;
-  Bytes body = Bytes(contents).substr(kFileHeader.size());
-  uint64_t checksum = 0;
-  if (!take(body, checksum) || checksum != hash64(body)) return unusable;
-  auto results = decode<Results>(body);
-  if (!results) return unusable;
-  return std::move(*results);
+  return load_checked<Results>(path, kFileHeader, "a result file");
 }
 
 }  // namespace metalog::bench

@@ -11,6 +11,8 @@ namespace metalog::bench {
 
 inline constexpr Duration kTick = 100ms;
 inline constexpr Duration kLateAfter = 250ms;
+// The deep rate keeps 99 of 100 cold resumes within this.
+inline constexpr Duration kSlowResumeAfter = 50ms;
 
 struct Latencies {
   void merge(const Latencies& other);
@@ -19,6 +21,7 @@ struct Latencies {
   Histogram spanning_append;  // Its tags live on more than one shard.
   Histogram read;
   Histogram step;
+  Histogram cold_resume;
 };
 
 // The work that began in one stretch of the run.
@@ -55,6 +58,7 @@ void add_to(std::vector<NamedCount>& counts, std::string_view name, uint64_t val
 struct Totals {
   uint64_t steps = 0;    // That ended in the measured time.
   uint64_t records = 0;  // Read in the measured time.
+  uint64_t slow_cold_resumes = 0;
   uint64_t wrong_answers = 0;
   uint64_t shed = 0;  // Arrivals that found no function.
   uint64_t retries = 0;
@@ -71,6 +75,19 @@ struct Totals {
   uint64_t generator_cpu_us = 0;
   uint64_t nodes_measured = 0;
   uint64_t nodes_unmeasured = 0;
+  uint64_t counted_disk_reads = 0;  // By the storage nodes' own metrics.
+};
+
+struct DiskUse {
+  DiskUse since(const DiskUse& earlier) const {
+    return {reads - earlier.reads, read_bytes - earlier.read_bytes, writes - earlier.writes,
+            written_bytes - earlier.written_bytes};
+  }
+
+  uint64_t reads = 0;
+  uint64_t read_bytes = 0;
+  uint64_t writes = 0;
+  uint64_t written_bytes = 0;
 };
 
 // Results merge only if these are equal.
@@ -101,6 +118,8 @@ struct Results {
   std::vector<TickCounts> timeline;
   std::vector<NamedCount> errors;         // By error name.
   std::vector<NamedCount> server_cpu_us;  // By role.
+  std::vector<NamedCount> loop_busy_us;   // By node and loop.
+  std::optional<DiskUse> disk;            // Only one process of a run measures it.
   std::vector<std::string> wrong_examples;
   std::string first_error;
 };

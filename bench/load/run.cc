@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "bench/load/disk_use.h"
 #include "bench/load/function.h"
 #include "bench/load/jobs/jobs.h"
 #include "bench/load/trimmer.h"
@@ -21,13 +22,15 @@ struct JobType {
 };
 
 // In the order of JobKind.
-constexpr std::array<JobType, 7> kJobTypes = {{{"steps", make_steps_job},
+constexpr std::array<JobType, 9> kJobTypes = {{{"steps", make_steps_job},
                                                {"simple", make_simple_job},
                                                {"fill", make_fill_job},
                                                {"replay", make_replay_job},
                                                {"scan", make_scan_job},
                                                {"waiters", make_waiters_job},
-                                               {"hot", make_hot_tag_job}}};
+                                               {"hot", make_hot_tag_job},
+{"age", make_steps_job},
+{"resume", make_resume_job}}};
 
 Duration own_cpu_time() {
   timespec time{};
@@ -45,42 +48,56 @@ Status allow_connections(const Settings& settings) {
       text("a connection for each function needs more than the ", limit.rlim_max, " open files allowed")};
 }
 
+// What has been used so far.
+struct Sample {
+  Sample(const std::vector<ServerNode>& nodes, const Settings& settings)
+      : own_cpu(own_cpu_time()), disk(sample_disks(nodes)), servers(sample_cpu(nodes, settings.client.ca_file)) {}
+
+  Duration own_cpu;
+  std::optional<DiskUse> disk;
+  CpuSample servers;
+};
+
 // One process's part: generator threads, a loop beside them, and the caller's thread, which reads the CPU.
 class Benchmark {
  public:
-  Benchmark(const Plan& plan, const JobType& type) : plan_(plan), job_(type.make(plan)) {
-    results_.identity = {
-        .job = plan.settings.overlap ? "overlapped steps" : type.name,
-        .start_unix_ms = plan.unix_ms(plan.begin),
-        .window_ns = static_cast<uint64_t>(from_seconds(plan.settings.window_seconds).count()),
-        .round_trip_us = static_cast<uint64_t>(plan.settings.round_trip_ms * 1000),
-        .processes = plan.processes(),
-        .has_focus = !plan.settings.focus_shards.empty()};
-  }
+  Benchmark(Plan& plan, const JobType& type) : plan_(plan), job_name_(type.name), job_(type.make(plan)) {}
 
   Result<Results> perform(const std::vector<ServerNode>& servers) {
+    if (const Status prepared = job_->prepare(); !prepared) return prepared.failure();
+    // A job that ends with its work may be short, so none of it may come before the first sample.
+    const bool timed = is_timed(plan_.settings.job);
+    std::optional<Sample> first;
+    if (!timed) first.emplace(servers, plan_.settings);
     if (const Status started = start(); !started) return started.failure();
     std::thread side_thread([this] {
       const auto guard = boost::asio::make_work_guard(side_loop_);
       side_loop_.run();
     });
     std::this_thread::sleep_until(plan_.begin);
-    const Duration own_cpu_before = own_cpu_time();
-    const CpuSample cpu_before = sample_cpu(servers, plan_.settings.client.ca_file);
+    if (timed) first.emplace(servers, plan_.settings);
     wait_for_end();
-    results_.totals.generator_cpu_us = (own_cpu_time() - own_cpu_before) / 1us;
-    const CpuSample cpu_after = sample_cpu(servers, plan_.settings.client.ca_file);
+    const Sample last(servers, plan_.settings);
     for (auto& part : parts_) add(part.get());
     side_loop_.stop();
     side_thread.join();
     if (const Status finished = finish(); !finished) return finished.failure();
-    add_cpu_use(results_, servers, cpu_before, cpu_after);
+    results_.totals.generator_cpu_us = (last.own_cpu - first->own_cpu) / 1us;
+    if (first->disk && last.disk) results_.disk = last.disk->since(*first->disk);
+    add_cpu_use(results_, servers, first->servers, last.servers, timed);
     return std::move(results_);
   }
 
  private:
   Status start() {
     const Settings& settings = plan_.settings;
+    if (Status started = plan_.start_clock(); !started) return started;
+    results_.identity = {.job = settings.overlap ? "overlapped steps" : job_name_,
+                         .start_unix_ms = plan_.unix_ms(plan_.begin),
+                         .window_ns = static_cast<uint64_t>(from_seconds(settings.window_seconds).count()),
+                         .round_trip_us = static_cast<uint64_t>(settings.round_trip_ms * 1000),
+                         .processes = plan_.processes(),
+                         .has_focus = !settings.focus_shards.empty()};
     // One more than the generators, for the trimmer.
     for (size_t i = 0; !settings.history_path.empty() && i <= plan_.threads; ++i) {
       histories_.emplace_back(text(settings.history_path, '.', settings.index, '.', i),
@@ -121,7 +138,7 @@ class Benchmark {
       while (!trimmer_->is_idle()) side_loop_.run_one();
       add(trimmer_->results());
     }
-    job_->finish(results_);
+    if (Status finished = job_->finish(results_); !finished) return finished;
     if (plan_.end != kNever) results_.duration_ns = (plan_.end - plan_.begin).count();
     results_.process_indexes = {plan_.settings.index};
     results_.totals.processes = 1;
@@ -133,7 +150,8 @@ class Benchmark {
     return {};
   }
 
-  const Plan& plan_;
+  Plan& plan_;
+  const char* job_name_;
   std::deque<HistoryFile> histories_;
   boost::asio::io_context side_loop_{1};
   std::optional<boost::asio::signal_set> signals_;
@@ -147,7 +165,7 @@ class Benchmark {
 
 Result<Results> run(const Settings& settings, const std::vector<ServerNode>& servers) {
   if (const Status allowed = allow_connections(settings); !allowed) return allowed.failure();
-  const Result<Plan> plan = Plan::make(settings);
+  Result<Plan> plan = Plan::make(settings);
   if (!plan) return plan.failure();
   return Benchmark(*plan, kJobTypes.at(static_cast<size_t>(settings.job))).perform(servers);
 }

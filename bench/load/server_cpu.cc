@@ -26,6 +26,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kScrapeTimeout = 3s;
+constexpr double kCoarseSeconds = 0.02;
 
 std::optional<CpuReading> reading_of_process(int pid) {
   std::ifstream file(text("/proc/", pid, "/stat"));
@@ -42,15 +43,30 @@ std::optional<CpuReading> reading_of_process(int pid) {
                     (user_ticks + system_ticks) / static_cast<double>(sysconf(_SC_CLK_TCK))};
 }
 
+// Every count of reads that a storage node has is of its disk, but for that of its sockets.
+bool counts_disk_reads(Bytes metric) {
+  return metric.ends_with("_reads_total") && metric != "metalog_socket_reads_total";
+}
+
 std::optional<CpuReading> reading_of_metrics(const std::string& metrics) {
+  CpuReading reading{.at = client::clock_now()};
+  bool has_cpu = false;
   std::istringstream lines(metrics);
   for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with("process_cpu_seconds_total")) continue;
-    double seconds = 0;
-    if (std::istringstream(line.substr(line.rfind(' ') + 1)) >> seconds)
-      return CpuReading{client::clock_now(), seconds};
+    double value = 0;
+    if (line.starts_with('#') || !(std::istringstream(line.substr(line.rfind(' ') + 1)) >> value)) continue;
+    const Bytes metric = Bytes(line).substr(0, line.find_first_of("{ "));
+    if (metric == "process_cpu_seconds_total") {
+      reading.seconds = value;
+      has_cpu = true;
+    } else if (metric == "metalog_loop_busy_seconds_total") {
+      const size_t loop = line.find('"') + 1;
+      reading.busy_seconds[line.substr(loop, line.find('"', loop) - loop)] = value;
+    } else if (counts_disk_reads(metric)) {
+      reading.disk_reads += value;
+    }
   }
-  return std::nullopt;
+  return has_cpu ? std::optional(reading) : std::nullopt;
 }
 
 class Scrape {
@@ -82,7 +98,8 @@ class Scrape {
   void ask(Stream& stream) {
     http::async_write(stream, request_, [](const error_code&, size_t) {});
     http::async_read(stream, buffer_, response_, [this](const error_code& error, size_t) {
-      if (!error) reading_ = reading_of_metrics(response_.body());
+      if (error) return;
+      if (auto reading = reading_of_metrics(response_.body())) reading_ = std::move(reading);
     });
   }
 
@@ -105,31 +122,39 @@ CpuSample sample_cpu(const std::vector<ServerNode>& nodes, const std::string& ca
   for (size_t i = 0; i < nodes.size(); ++i) {
     const Bytes url = nodes[i].http_url;
     const bool secure = url.starts_with("https:");
-    if (nodes[i].pid > 0) {
-      sample[i] = reading_of_process(nodes[i].pid);
-    } else if (const auto endpoint = client::Endpoint::parse(url.substr(url.rfind('/') + 1))) {
-      if (!secure || trust)
-        scrapes.emplace_back(context, *endpoint, secure ? trust->get() : nullptr, sample[i]);
-    }
+    if (nodes[i].pid > 0) sample[i] = reading_of_process(nodes[i].pid);
+    const auto endpoint = client::Endpoint::parse(url.substr(url.rfind('/') + 1));
+    if (endpoint && (!secure || trust))
+      scrapes.emplace_back(context, *endpoint, secure ? trust->get() : nullptr, sample[i]);
   }
   context.run_for(kScrapeTimeout);
   return sample;
 }
 
 void add_cpu_use(Results& results, const std::vector<ServerNode>& nodes, const CpuSample& first,
-                 const CpuSample& last) {
+                 const CpuSample& last, bool load_went_on) {
   for (size_t i = 0; i < nodes.size(); ++i) {
     const auto& from = first[i];
     const auto& to = last[i];
-    // A count that fell is a restarted node's.
-    if (!from || !to || to->seconds < from->seconds || to->at <= from->at) {
+    // A count that fell is a restarted node's. The kernel's file is coarser than the metric, by a tick or two.
+    if (!from || !to || to->seconds + kCoarseSeconds < from->seconds || to->at <= from->at) {
       ++results.totals.nodes_unmeasured;
       continue;
     }
-    const double cores = (to->seconds - from->seconds) / to_seconds(to->at - from->at);
-    add_to(results.server_cpu_us, nodes[i].role,
-           static_cast<uint64_t>(cores * static_cast<double>(results.duration_ns) / 1000));
+    const double scale =
+        load_went_on ? to_seconds(Duration(results.duration_ns)) / to_seconds(to->at - from->at) : 1;
+    const auto growth = [&](double before, double after, double unit) {
+      return static_cast<uint64_t>(std::max(after - before, 0.0) * scale * unit);
+    };
+    add_to(results.server_cpu_us, nodes[i].role, growth(from->seconds, to->seconds, 1e6));
     ++results.totals.nodes_measured;
+    if (from->busy_seconds.empty()) continue;
+    for (const auto& [loop, busy] : to->busy_seconds) {
+      if (const auto before = from->busy_seconds.find(loop); before != from->busy_seconds.end())
+        add_to(results.loop_busy_us, text(nodes[i].name, '/', loop), growth(before->second, busy, 1e6));
+    }
+    if (!nodes[i].storage_dir.empty())
+      results.totals.counted_disk_reads += growth(from->disk_reads, to->disk_reads, 1);
   }
 }
 

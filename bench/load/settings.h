@@ -4,17 +4,20 @@
 #include <string>
 #include <vector>
 
+#include "bench/load/spread.h"
 #include "common/base/types.h"
 #include "metalog/types.h"
 
 namespace metalog::bench {
 
-enum class JobKind : uint8_t { kSteps, kSimple, kFill, kReplay, kScan, kWaiters, kHotTag };
+enum class JobKind : uint8_t { kSteps, kSimple, kFill, kReplay, kScan, kWaiters, kHotTag, kAge, kResume };
 
 // Counts and rates are for this process alone.
 struct Settings {
   // As a program's do, after the client's timeout. Otherwise they are retried until the run has ended.
-  bool calls_may_fail() const { return burst_rate > 0 || until_signal; }
+  bool calls_may_fail() const { return burst_rate > 0 || until_signal || job == JobKind::kResume; }
+  // Its shipments outlive the run. They are held to their end, so the cluster may trim as it likes.
+  bool is_deep() const { return !shipments_path.empty(); }
 
   JobKind job = JobKind::kSteps;
   client::Options client;              // Its endpoints are the engines beside this process.
@@ -36,6 +39,19 @@ struct Settings {
   bool connection_per_function = false;
   bool overlap = false;  // A step sends its reads beside its append, which is then always conditional.
 
+  uint64_t live = 0;  // Shipments. Zero means those of the file, or else ten for each function.
+  std::string shipments_path;
+  Spread lengths = Spread::kLogNormal;  // Of shipments.
+  Spread paces = Spread::kFixed;        // How long a shipment waits between its steps, on average.
+  Spread sizes = Spread::kFixed;        // Of records.
+  // The share of steps that begin with a cold resume. There are then no other replays.
+  std::optional<double> cold_fraction;
+  uint64_t cold_after_records = 0;  // A shipment is cold once the log has grown by so many since its use.
+  uint64_t wake_steps = 0;          // If set, a function replays its shipment and then takes so many steps.
+  bool ages_with_reads = false;     // Each step of an ageing then reads what is new.
+  uint64_t least_records = 1;       // Of the shipments that are resumed by themselves.
+  uint64_t most_records = UINT64_MAX;
+
   uint64_t record_bytes = 256;
   double conditional_fraction = 0.2;
   double several_tag_fraction = 0.02;
@@ -50,7 +66,7 @@ struct Settings {
 
   // The data set of fill, replay and the hot tag.
   std::string name = "default";
-  uint64_t records = 100'000;
+  uint64_t records = 100'000;  // Also the steps of an ageing.
   uint64_t records_per_tag = 20;
   bool common_tag = false;
   uint64_t replays = 0;  // Zero means each tag once.
@@ -70,6 +86,12 @@ struct Settings {
   std::string listen;                   // If not its own entry.
   double start_at_unix_seconds = 0;     // Zero means now.
 };
+
+// The others end when their work is done.
+inline bool is_timed(JobKind job) {
+  using enum JobKind;
+  return job != kFill && job != kReplay && job != kScan && job != kAge && job != kResume;
+}
 
 inline Duration from_seconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
 inline double to_seconds(Duration duration) { return static_cast<double>(duration.count()) / 1e9; }

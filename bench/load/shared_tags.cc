@@ -12,6 +12,19 @@ void SharedTags::note(size_t tag, Newest record) {
   newest_[tag].seq = record.seq;
 }
 
+SharedTags::Known SharedTags::known() const {
+  Known known{.prefix = prefix_};
+  for (size_t tag = 0; tag < newest_.size(); ++tag) known.newest.push_back(newest(tag));
+  return known;
+}
+
+bool SharedTags::adopt(const Known& known) {
+  if (known.newest.size() != newest_.size() || known.prefix.size() > Name::kMaxPrefixBytes) return false;
+  prefix_ = known.prefix;
+  for (size_t tag = 0; tag < newest_.size(); ++tag) note(tag, known.newest[tag]);
+  return true;
+}
+
 Flaw SharedTags::check_latest(size_t tag, Newest known, const client::Page& page, Time now) {
   if (page.empty()) {
     return known.seq == 0 || plan_.may_be_trimmed(known.unix_ms, now) ? nullptr : "latest found no record";
@@ -29,7 +42,7 @@ Flaw SharedTags::check_latest(size_t tag, Newest known, const client::Page& page
 
 bool SharedTags::explains(Newest known, const PageReply& reply) const {
   return !reply && reply.error().code == client::ErrorCode::kTrimmed &&
-         plan_.settings.trim_keep_seconds > 0 && known.seq < reply.error().seq;
+         (plan_.settings.trim_keep_seconds > 0 || plan_.settings.is_deep()) && known.seq < reply.error().seq;
 }
 
 bool has_only_further_tag(const client::Record& record, Bytes tag) {

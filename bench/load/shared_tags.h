@@ -15,6 +15,12 @@ class SharedTags {
     uint64_t unix_ms = 0;  // It was ordered no earlier.
   };
 
+  // What a later run needs to go on with the same tags.
+  struct Known {
+    std::string prefix;
+    std::vector<Newest> newest;
+  };
+
   SharedTags(const Plan& plan, std::string prefix, size_t count);
 
   size_t draw(Random& random) const { return zipf_.draw(random); }
@@ -22,6 +28,9 @@ class SharedTags {
   // The time may be a newer record's, which only makes the checks stricter.
   Newest newest(size_t tag) const { return {newest_[tag].seq, newest_[tag].unix_ms}; }
   void note(size_t tag, Newest record);
+  Known known() const;
+  // Before any use. False if those aren't so many tags.
+  bool adopt(const Known& known);
 
   // Checks the answer to a `latest` that was sent when `known` was the newest, and learns from it.
   Flaw check_latest(size_t tag, Newest known, const client::Page& page, Time now);

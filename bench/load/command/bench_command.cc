@@ -37,6 +37,7 @@ class BenchCommand {
     arguments_.target.add_options(command);
     add_load_options();
     add_workload_options();
+    add_deep_options();
     add_report_options();
     add_process_options();
     add_jobs();
@@ -56,6 +57,13 @@ class BenchCommand {
     if (settings.overlap && settings.job != JobKind::kSteps)
       return Failure{"--overlap is only for the main job"};
     if (settings.job == JobKind::kScan && command_.count("--functions") == 0) settings.functions = 1;
+    if (settings.is_deep()) {
+      settings.hold = true;
+      settings.waiting_fraction = 0;
+    }
+    // These would make storage read, which is what an ageing leaves out.
+    if (settings.job == JobKind::kAge)
+      settings.conditional_fraction = settings.resend_fraction = settings.stale_fraction = 0;
     settings.cluster_trims = command_.count("--retention") > 0;
     if (!settings.cluster_trims && trims_by_default()) {
       settings.trim_keep_seconds = kDefaultKeepSeconds;
@@ -82,6 +90,17 @@ class BenchCommand {
     return command_.add_option(name, values, description)
         ->delimiter(',')
         ->allow_extra_args(false)
+        ->group(group_);
+  }
+
+  void spread(const char* name, bench::Spread& value, const char* description) {
+    static const std::map<std::string, bench::Spread> names = {{"fixed", bench::Spread::kFixed},
+                                                               {"lognormal", bench::Spread::kLogNormal},
+                                                               {"pareto", bench::Spread::kPareto}};
+    command_
+        .add_option_function<std::string>(
+            name, [&value](const std::string& given) { value = names.at(given); }, description)
+        ->check(CLI::IsMember(names))
         ->group(group_);
   }
 
@@ -122,6 +141,10 @@ class BenchCommand {
         ->group(group_);
     whole("--record-bytes", s.record_bytes, bench::kLeastDataBytes, kMaxDataBytes, "A record's data")
         ->capture_default_str();
+    spread("--sizes", s.sizes, "How records' sizes vary around that. Default: fixed");
+    spread("--lengths", s.lengths, "How shipments' lengths vary around 20 records. Default: lognormal");
+    spread("--paces", s.paces, "How shipments differ in their mean wait between steps. Default: fixed");
+    whole("--live", s.live, 4, 1'000'000'000, "Live shipments. Default: 10 for each function");
     real("--conditional", s.conditional_fraction, 0, 1, "Fraction of appends with a condition")
         ->capture_default_str();
     real("--several-tags", s.several_tag_fraction, 0, 1, "Fraction of appends with a depot's tag")
@@ -139,6 +162,26 @@ class BenchCommand {
          "DELETE all records older than this many seconds; 0: none");
     real("--retention", s.trim_keep_seconds, 0, kMostSeconds, "The cluster's retention.age, in seconds")
         ->excludes("--trim");
+  }
+
+  void add_deep_options() {
+    bench::Settings& s = arguments_.settings;
+    group_ = "A deep log";
+    command_
+        .add_option("--shipments", s.shipments_path, "Go on with this file's held shipments, and save them")
+        ->check(not_empty())
+        ->check(no_url())
+        ->type_name("FILE")
+        ->excludes("--trim", "--retention", "--waiting")
+        ->group(group_);
+    auto* after = whole("--cold-after", s.cold_after_records, 0, INT64_MAX,
+                        "A shipment is cold once the log has grown by more records since its use");
+    command_.add_option("--cold", s.cold_fraction, "Fraction of steps that begin by replaying a cold shipment")
+        ->check(between(0, 1))
+        ->needs(after)
+        ->group(group_);
+    whole("--wake", s.wake_steps, 1, 1'000'000, "Replay a shipment, and then take so many of its steps")
+        ->excludes("--cold", "--rate", "--sticky");
   }
 
   void add_report_options() {
@@ -206,6 +249,13 @@ class BenchCommand {
         ->transform(whole_number(0, INT64_MAX));
     scan->add_option("--prefix", s.prefix, "Only records with a tag that begins with this");
     add_share_option(*scan, s.share);
+    CLI::App* age = add_job("age", JobKind::kAge, "Take the main job's steps without their reads");
+    count(age, "--steps", s.records, "How many")->capture_default_str();
+    age->add_flag("--reads", s.ages_with_reads, "Keep one read in each, for caches that only reads fill");
+    CLI::App* resume = add_job("resume", JobKind::kResume, "Replay the cold shipments of an aged log");
+    count(resume, "--replays", s.replays, "How many. Default: each once");
+    count(resume, "--least", s.least_records, "Only those with at least so many records");
+    count(resume, "--most", s.most_records, "Only those with at most so many records");
     add_job("waiters", JobKind::kWaiters, "Wake functions that wait in blocking reads");
     command_.add_subcommand("merge", "Report on the --out files of a run's processes")
         ->fallthrough()
@@ -219,7 +269,7 @@ class BenchCommand {
   bool trims_by_default() const {
     const bench::Settings& settings = arguments_.settings;
     if (command_.count("--trim") > 0 || settings.seconds <= kLongRunSeconds ||
-        settings.generators.size() > 1 ||
+        settings.generators.size() > 1 || settings.is_deep() ||
         (settings.job != JobKind::kSteps && settings.job != JobKind::kSimple)) {
       return false;
     }

@@ -6,6 +6,7 @@
 namespace metalog::bench {
 
 std::unique_ptr<Job> make_steps_job(const Plan& plan);
+std::unique_ptr<Job> make_resume_job(const Plan& plan);
 std::unique_ptr<Job> make_simple_job(const Plan& plan);
 std::unique_ptr<Job> make_fill_job(const Plan& plan);
 std::unique_ptr<Job> make_replay_job(const Plan& plan);

@@ -1,7 +1,6 @@
 #include "bench/load/jobs/shipment.h"
 
 #include <cmath>
-#include <numbers>
 
 #include "common/base/hash.h"
 
@@ -10,13 +9,8 @@ namespace {
 
 constexpr size_t kDepots = 1000;
 constexpr double kMeanLength = 20;
-
-// Log-normal with a sigma of 1: half have at most 12 records, and one in a hundred has over 120.
-uint32_t draw_length(Random& random) {
-  const double radius = std::sqrt(-2 * std::log(1 - random.fraction()));
-  const double normal = radius * std::cos(2 * std::numbers::pi * random.fraction());
-  return static_cast<uint32_t>(std::max(1.0, std::round(kMeanLength * std::exp(normal - 0.5))));
-}
+// The quickest pace is the mean one, halved so many times.
+constexpr double kQuickerPaces = 4;
 
 }  // namespace
 
@@ -27,7 +21,16 @@ ShipmentRules::ShipmentRules(const Plan& plan)
       depots_(plan, text(kTagPrefix, "depot/", plan.run_name, '/'), kDepots) {}
 
 Shipment ShipmentRules::give_birth(Random& random) const {
-  return {.id = random.next() ^ salt_, .length = draw_length(random)};
+  const uint64_t id = random.next() ^ salt_;
+  const double length = std::round(kMeanLength * draw(plan_.settings.lengths, random));
+  return {.id = id, .length = static_cast<uint32_t>(std::max(1.0, length))};
+}
+
+size_t ShipmentRules::pace_of(const Shipment& shipment) const {
+  if (plan_.settings.paces == Spread::kFixed) return 0;
+  Random random(~shipment.id);
+  const double pace = std::round(std::log2(draw(plan_.settings.paces, random))) + kQuickerPaces;
+  return static_cast<size_t>(std::clamp<double>(pace, 0, kPaces - 1));
 }
 
 Flaw ShipmentRules::check_record(Bytes tag, uint32_t index, const client::Record& record,
@@ -63,7 +66,7 @@ Flaw ShipmentRules::check_range(const Shipment& shipment, const client::Page& pa
   const Prefix& read = shipment.seen;
   if (page.next > page.upto) return "the cursor lies beyond the snapshot";
   if (read.count > shipment.written.count) return "the tag has a record that was never appended";
-  if (page.more) return nullptr;
+  if (page.more) return page.next > shipment.cursor ? nullptr : "the cursor doesn't advance";
   if (read.count < shipment.written.count) return "an acknowledged record is missing";
   return read == shipment.written ? nullptr : "a record's number isn't the acknowledged one";
 }

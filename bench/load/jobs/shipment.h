@@ -27,10 +27,19 @@ struct Shipment {
 
 class ShipmentRules {
  public:
+  // A shipment of one pace waits twice as long between its steps as one of the pace before.
+  static constexpr size_t kPaces = 13;
+
   explicit ShipmentRules(const Plan& plan);
 
   Shipment give_birth(Random& random) const;
   Name tag_of(const Shipment& shipment) const { return {prefix_, shipment.id}; }
+  size_t pace_of(const Shipment& shipment) const;
+  // Whether it has a history that is taken to have left the servers' memory.
+  bool is_cold(const Shipment& shipment, uint64_t tail) const {
+    const uint64_t used_at = std::max(shipment.last_seq, shipment.cursor);
+    return shipment.written.count > 0 && tail > used_at && tail - used_at > plan_.settings.cold_after_records;
+  }
   static Name id_of(uint32_t record) { return {"step-", record}; }
   // The depot whose tag the record with this seed carries too, if any.
   std::optional<size_t> depot_of(uint64_t seed) const {
@@ -43,7 +52,7 @@ class ShipmentRules {
   // Of each pair, the first checks each record of a page, and the second then checks the page.
   Flaw check_latest(const Shipment& shipment, Bytes tag, const client::Record& record, uint64_t seed) const;
   static Flaw check_latest(const Shipment& shipment, const client::Page& page);
-  // The records must go on from what the shipment has seen, and are added to that.
+  // The read began at the shipment's cursor. The records must go on from what it has seen, and are added to that.
   Flaw check_range(Shipment& shipment, Bytes tag, const client::Page& page, const client::Record& record,
                    uint64_t seed) const;
   static Flaw check_range(const Shipment& shipment, const client::Page& page);

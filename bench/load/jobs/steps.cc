@@ -1,6 +1,7 @@
 // The main job: a function catches up on a shipment with strong reads, and then appends one record to it.
 #include "bench/load/jobs/exchange.h"
 #include "bench/load/jobs/jobs.h"
+#include "bench/load/jobs/shipments_file.h"
 #include "common/base/hash.h"
 
 namespace metalog::bench {
@@ -9,39 +10,60 @@ namespace {
 constexpr size_t kLivePerFunction = 10;
 constexpr double kDepotReadFraction = 0.1;
 constexpr double kReplayFraction = 0.05;
+// So many of the job's steps read what is new, at least once.
+constexpr double kNewsFraction = 0.78;
+// A step that finds no cold shipment in so many draws takes a warm one, and isn't counted as a cold resume.
+constexpr int kMostDraws = 100;
 // A shipment takes no more steps once this share of the time that trimming keeps has passed.
 constexpr double kRetirementAge = 0.7;
 
 class StepsJob final : public Job {
  public:
-  explicit StepsJob(const Plan& plan) : plan_(plan), rules_(plan) {
-    const Settings& settings = plan.settings;
-    const size_t engines = settings.client.endpoints.size();
-    const size_t pools = settings.sticky ? engines : 1;
-    while (pools_.size() < pools) {
-      const uint64_t seed = hash64(text("pool ", settings.index, ' ', pools_.size()), settings.seed);
-      pools_.emplace_back(rules_, std::max<size_t>(kLivePerFunction * settings.functions / pools, 4),
-                          hands_off(), seed);
+  explicit StepsJob(const Plan& plan) : plan_(plan), rules_(plan) {}
+
+  Status prepare() override {
+    const Settings& settings = plan_.settings;
+    const auto earlier = settings.is_deep() ? ShipmentsFile::load(plan_, rules_) : std::vector<Shipment>();
+    if (!earlier) return earlier.failure();
+    const size_t usual = earlier->empty() ? kLivePerFunction * settings.functions : earlier->size();
+    const size_t live = std::max(settings.live > 0 ? settings.live : usual, earlier->size());
+    const size_t pools = settings.sticky ? settings.client.endpoints.size() : 1;
+    for (size_t i = 0; i < pools; ++i) {
+      const size_t from = earlier->size() * i / pools;
+      pools_.emplace_back(rules_, std::span(*earlier).subspan(from, earlier->size() * (i + 1) / pools - from),
+                          std::max<size_t>(live / pools, 4), hands_off(),
+                          hash64(text("pool ", settings.index, ' ', i), settings.seed));
     }
-    const size_t batch = std::clamp<size_t>(settings.functions / plan.threads / pools / 8, 1, 32);
-    for (size_t thread = 0; thread < plan.threads; ++thread) {
+    const size_t batch = std::clamp<size_t>(settings.functions / plan_.threads / pools / 8, 1, 32);
+    for (size_t thread = 0; thread < plan_.threads; ++thread) {
       for (Pool& pool : pools_) hands_.emplace_back(pool, batch);
     }
+    return {};
   }
 
   std::unique_ptr<Function> make_function(Generator& generator) override;
 
   Status attend(boost::asio::io_context& context) override {
-    if (!hands_off()) return {};
-    auto exchange = Exchange::start(context, plan_, rules_, pools_.front());
-    if (!exchange) return exchange.failure();
-    exchange_ = *exchange;
-    return {};
+    if (hands_off()) {
+      auto exchange = Exchange::start(context, plan_, rules_, pools_.front());
+      if (!exchange) return exchange.failure();
+      exchange_ = *exchange;
+    }
+    return plan_.settings.is_deep() ? ShipmentsFile::withdraw(plan_) : Status();
   }
 
-  void finish(Results& results) override {
+  Status finish(Results& results) override {
     if (exchange_) results.totals.handoffs = exchange_->received();
+    if (!plan_.settings.is_deep()) return {};
+    std::vector<Shipment> live;
+    for (const Pool& pool : pools_) pool.copy_all(live);
+    for (const Hand& hand : hands_) hand.copy_all(live);
+    return ShipmentsFile::save(plan_, rules_, std::move(live));
   }
+
+  // An ageing ends after its count of steps, or once an append has been given up.
+  bool has_aged_enough() { return aged_steps_.fetch_add(1, std::memory_order_relaxed) >= plan_.settings.records; }
+  void end_ageing() { aged_steps_ = plan_.settings.records; }
 
   ShipmentRules& rules() { return rules_; }
   Hand& hand(size_t thread, size_t engine) { return hands_[thread * pools_.size() + engine % pools_.size()]; }
@@ -54,6 +76,7 @@ class StepsJob final : public Job {
   std::deque<Pool> pools_;  // With sticky routing, one for each engine.
   std::vector<Hand> hands_;
   std::shared_ptr<Exchange> exchange_;
+  std::atomic<uint64_t> aged_steps_ = 0;
 };
 
 class StepFunction final : public Function {
@@ -61,11 +84,19 @@ class StepFunction final : public Function {
   StepFunction(Generator& generator, StepsJob& job) : Function(generator), job_(job), rules_(job.rules()) {}
 
  private:
+  // Which of a step's reads is to be a replay.
+  enum class Replay : uint8_t {
+    kNone,
+    kSometime,  // The first that isn't of a depot.
+    kFirst,
+  };
+
   // One of a step's reads.
   struct Look {
     Call call;
     Prefix seen;  // These two are as in Shipment.
     uint64_t cursor = 0;
+    bool resumes_cold = false;
     size_t depot = 0;
     SharedTags::Newest depot_newest;
   };
@@ -82,7 +113,11 @@ class StepFunction final : public Function {
   Hand& hand() { return job_.hand(generator_.index(), outlet_.engine); }
 
   bool begin_step(Time due) override {
-    shipment_ = hand().take();
+    const bool ages = plan_.settings.job == JobKind::kAge;
+    if (ages && job_.has_aged_enough()) return false;
+    generator_.note_ordered(plan_.tail_at_start);
+    replay_ = Replay::kNone;
+    if (wake_steps_left_ == 0) take_shipment();
     if (shipment_.written.count > 0 && plan_.has_aged(shipment_.born_unix_ms, kRetirementAge, due)) {
       ++totals().shipments_retired;
       // A held one needs a last record for its release.
@@ -92,13 +127,44 @@ class StepFunction final : public Function {
     if (shipment_.written.count == 0) shipment_.born_unix_ms = plan_.unix_ms(due);
     generator_.note_ordered(std::max(shipment_.last_seq, shipment_.cursor));
     tag_ = rules_.tag_of(shipment_);
+    if (ages) return age(due), true;
     reads_left_ = random().chance(0.5) ? 2 : 3;
-    replays_ = random().chance(kReplayFraction);
     if (!plan_.settings.overlap) return go_on(due), true;
     overlap_ = {.calls_left = reads_left_ + 1};
     append(due);
     while (reads_left_ > 0) read(looks_[reads_left_ - 1], due);
     return true;
+  }
+
+  void take_shipment() {
+    const Settings& settings = plan_.settings;
+    shipment_ = hand().take();
+    wake_steps_left_ = std::max<uint64_t>(settings.wake_steps, 1);
+    if (settings.wake_steps > 0) {
+      replay_ = Replay::kFirst;
+    } else if (!settings.cold_fraction) {
+      if (random().chance(kReplayFraction)) replay_ = Replay::kSometime;
+    } else if (random().chance(*settings.cold_fraction)) {
+      replay_ = Replay::kFirst;
+      for (int draws = 1; draws < kMostDraws && !is_cold(); ++draws)
+        hand().give_back(std::exchange(shipment_, hand().take()));
+    }
+  }
+
+  bool is_cold() const { return rules_.is_cold(shipment_, generator_.known_tail()); }
+
+  // It leaves the shipment's cursor where a step's reads would have.
+  void age(Time due) {
+    const bool catches_up = random().chance(kNewsFraction);
+    if (plan_.settings.ages_with_reads) {
+      Look& look = looks_[0] = {.seen = shipment_.seen, .cursor = shipment_.cursor};
+      return catches_up ? read_news(look, due) : read_latest(look, due);
+    }
+    if (catches_up) {
+      shipment_.seen = shipment_.written;
+      shipment_.cursor = generator_.known_tail();
+    }
+    append(due);
   }
 
   void go_on(Time now) {
@@ -117,8 +183,9 @@ class StepFunction final : public Function {
 
   void read(Look& look, Time now) {
     --reads_left_;
-    if (random().chance(kDepotReadFraction)) return read_depot(look, now);
-    const bool replays = std::exchange(replays_, false);
+    if (replay_ != Replay::kFirst && random().chance(kDepotReadFraction)) return read_depot(look, now);
+    look.resumes_cold = replay_ == Replay::kFirst && is_cold();
+    const bool replays = std::exchange(replay_, Replay::kNone) != Replay::kNone;
     look.seen = replays ? Prefix() : shipment_.seen;
     look.cursor = replays ? 0 : shipment_.cursor;
     replays || random().chance(0.5) ? read_news(look, now) : read_latest(look, now);
@@ -164,16 +231,17 @@ class StepFunction final : public Function {
     const Time now = clock_now();
     Shipment expected = shipment_;
     expected.seen = look.seen;
+    expected.cursor = look.cursor;
     Flaw flaw = receive(look.call, reply, now, true, [&](const client::Record& record, uint64_t seed) {
       allow_new_record(expected, record);
       return rules_.check_range(expected, tag_.view(), *reply, record, seed);
     });
     if (reply && flaw == nullptr) flaw = ShipmentRules::check_range(expected, *reply);
-    if (reply && reply->more && reply->next <= look.cursor) flaw = "the cursor doesn't advance";
     if (!passes(flaw, tag_.view(), reply, now)) return;
     shipment_.seen = look.seen = expected.seen;
     shipment_.cursor = look.cursor = reply->next;
     if (reply->more) return read_news(look, now);
+    if (look.resumes_cold) complete_cold_resume(now);
     note_whole_answer(expected, *reply);
     go_on(now);
   }
@@ -302,11 +370,14 @@ class StepFunction final : public Function {
 
   void give_up(Time now) {
     shipment_.length = 0;
+    job_.end_ageing();
     release(now);
   }
 
   void release(Time now) {
-    hand().give_back(shipment_.written.count < shipment_.length ? shipment_ : rules_.give_birth(random()));
+    const bool goes_on = shipment_.written.count < shipment_.length;
+    wake_steps_left_ = goes_on && now < plan_.end ? wake_steps_left_ - 1 : 0;
+    if (wake_steps_left_ == 0) hand().give_back(goes_on ? shipment_ : rules_.give_birth(random()));
     rest(now);
   }
 
@@ -316,7 +387,8 @@ class StepFunction final : public Function {
   Name tag_;
   Call call_;  // The append's.
   int reads_left_ = 0;
-  bool replays_ = false;
+  Replay replay_ = Replay::kNone;
+  uint64_t wake_steps_left_ = 0;  // Until then it keeps the shipment.
   std::optional<size_t> record_depot_;  // Of the record that was last sent.
   uint64_t previous_seq_ = 0;
   std::optional<uint64_t> condition_;

@@ -1,11 +1,19 @@
 #include "server/storage/replica/replica_log.h"
 
+#include "common/base/knob.h"
 #include "common/base/memory.h"
 #include "common/wire/workflow.h"
 #include "server/storage/holds/held_estimate.h"
 
 namespace metalog::storage {
 namespace {
+
+// X_KEEPERS: 1 is the primary alone, 2 also the first other replica, and 3 all.
+bool keeps_pages(const Context& context, const ShardState& shard) {
+  static const size_t keepers = knob("X_KEEPERS", 1);
+  if (shard.primary == context.env.self || keepers >= 3) return true;
+  return keepers == 2 && shard.replicas[shard.replicas[0] == shard.primary ? 1 : 0] == context.env.self;
+}
 
 // Only a record's home tag gets a page, and only on the primary.
 void add_to_pages(Context& context, ShardId shard, bool is_primary) {
@@ -331,7 +339,7 @@ void ReplicaLog::settle_postings(Offset end, const SeqRange& numbers) {
   std::vector<TaggedPosting>& settled = context_.settled_postings;
   context_.index.order_pending(shard_, end, numbers, settled);
   context_.live.on_settled(settled, is_read_here());
-  if (context_.pages.is_on()) add_to_pages(context_, shard_, ordering().primary == context_.env.self);
+  if (context_.pages.is_on()) add_to_pages(context_, shard_, keeps_pages(context_, ordering()));
   sample_for_holds(context_.log, holds_, settled);
 }
 
