@@ -1,4 +1,4 @@
-"""Keeps storage's files out of the page cache, which would otherwise hold all of a log that is scaled down."""
+"""Keeps storage's files out of the page cache, which could otherwise hold much of a scaled-down log."""
 
 import contextlib
 import os
@@ -22,7 +22,9 @@ class Evictor(threading.Thread):
     def run(self) -> None:
         evictions = 0
         while not self.stopped.wait(EVICT_EVERY_S):
-            files = [f"{at}/{name}" for top in self.folders for at, _, names in os.walk(top) for name in names]
+            files = [
+                f"{at}/{name}" for top in self.folders for at, _, names in os.walk(top) for name in names
+            ]
             if evictions % EVICTIONS_FOR_A_COUNT == 0:
                 self.most_bytes = max(self.most_bytes, cached_bytes(files))
             for file in files:

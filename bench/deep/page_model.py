@@ -66,7 +66,9 @@ class Model:
     def give_birth(self) -> Tag:
         return Tag(max(1, round(20 * self.factor())), self.factor() if self.job.is_heavy else 1)
 
-    def write(self, files: deque[tuple[int, int, Tag, int]], at: int, size: int, tag: Tag, version: int) -> None:
+    def write(
+        self, files: deque[tuple[int, int, Tag, int]], at: int, size: int, tag: Tag, version: int
+    ) -> None:
         files.append((at, size, tag, version))
         self.sums["bytes"] += size
         self.room_bytes += size
@@ -139,7 +141,8 @@ class Model:
                 self.sums.clear()
         sums, live_bytes = self.sums, RECORD_BYTES * sum(tag.records for _, _, tag in due)
         return (
-            f"{sums['reads'] / sums['steps']:.2f} reads and {sums['bytes'] / sums['steps']:.0f} bytes a step, "
+            f"{sums['reads'] / sums['steps']:.2f} reads and "
+            f"{sums['bytes'] / sums['steps']:.0f} bytes a step, "
             f"{sums['resume_reads'] / sums['resumes']:.1f} reads for a resume of 20, "
             f"{sums['room'] / sums['wakes'] / live_bytes:.1f} times the live records' room"
         )

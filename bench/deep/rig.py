@@ -5,70 +5,73 @@ import json
 import shlex
 import subprocess
 import sys
-import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "machine"))
 from cluster import Cluster, fresh_cluster
+from page_cache import Evictor
 
 Report = dict[str, Any]
 
 MIB = 1 << 20
-# For each storage node, whose loops share it. That is a tenth of the defaults for one loop.
-CACHES_MIB = {"recent": 16, "live": 8, "cache": 16, "index_cache": 4}
-LEAST_RECENT_MIB = 8
-INDEX_POSTINGS = 65_536
-# The index keeps up to about three times `index_postings` in memory, and as many last numbers as its cache has.
-POSTING_BYTES = 3 * 48
-# What the log takes for one of the benchmark's records, beside its data.
-RECORD_OVERHEAD_BYTES = 66
+# For each storage loop. Together they are a twentieth of the defaults.
+RECORD_CACHES_MIB = {"recent": 8, "live": 4, "cache": 8}
+INDEX_CACHE_MIB = 2
+INDEX_POSTINGS = 32_768
+# The index also keeps idle tags' last numbers, and about three times its newest postings.
+INDEX_BYTES = 2 * INDEX_CACHE_MIB * MIB + 3 * 48 * INDEX_POSTINGS
+RECORD_CACHE_BYTES = sum(RECORD_CACHES_MIB.values()) * MIB
+# What the log takes for one of the main job's records.
+LOGGED_BYTES = 320
+# The live shipments are spread over the log when it has so many steps for each,
+STEPS_FOR_A_SHIPMENT = 32
+# and the retention keeps this share of those.
+KEPT_SHARE = 0.8
+
+
+@dataclass
+class Setup:
+    servers: Path
+    generator: Path
+    data: Path
+    up_flags: str
+    bench_flags: str
+    live_for_a_loop: int
+    seed: int
 
 
 class WrongAnswer(Exception):
     pass
 
 
-def storage_loops(servers: Path, data: Path, shape: str) -> int:
-    """How many loops these flags give each storage node."""
-    with fresh_cluster(servers, data, shape) as cluster:
-        return max(node["loops"] for node in status_of(cluster)["nodes"] if node["role"] == "storage")
-
-
-def status_of(cluster: Cluster) -> Report:
-    status: Report = json.loads(cluster.run("status --json"))
-    return status
-
-
-class Caches:
-    def __init__(self, loops: int) -> None:
-        self.settings = {name: mib * MIB // loops for name, mib in CACHES_MIB.items()}
-        self.settings["recent"] = max(self.settings["recent"], LEAST_RECENT_MIB * MIB)
-        self.settings["index_cache"] = max(self.settings["index_cache"], MIB)
-        postings = INDEX_POSTINGS // loops
-        sizes = " ".join(f"--set storage.{name}={size // 1024}KiB" for name, size in self.settings.items())
-        self.flags = f"{sizes} --set storage.index_postings={postings}"
-        self.record_bytes = loops * (sum(self.settings.values()) - self.settings["index_cache"])
-        self.all_bytes = self.record_bytes + loops * (2 * self.settings["index_cache"] + postings * POSTING_BYTES)
-
-
 class Rig:
-    def __init__(self, cluster: Cluster, generator: Path, flags: str, seed: int) -> None:
+    def __init__(self, setup: Setup, cluster: Cluster, live: int) -> None:
         self.cluster = cluster
-        self.command = [str(generator), "bench", "--dir", str(cluster.folder), "--json", *shlex.split(flags)]
-        self.command += ["--shipments", str(cluster.folder / "shipments")]
-        self.seeds = itertools.count(seed * 1000)
+        self.live = live
+        self.storage = storage_nodes(cluster)
+        self.folders = [cluster.data_of(node["name"]) for node in self.storage]
+        self.evictor = Evictor(self.folders)
+        self.loops = sum(node["loops"] for node in self.storage)
+        self.seeds = itertools.count(setup.seed * 1000)
+        # A shipment is cold when even all the loops' caches together couldn't hold what came after its use.
+        cold_after = min(self.loops * RECORD_CACHE_BYTES // LOGGED_BYTES, live)
+        self.command = [str(setup.generator), "bench", "--dir", str(cluster.folder), "--json"]
+        self.command += ["--shipments", str(cluster.folder / "shipments"), "--live", str(live)]
+        self.command += ["--cold-after", str(cold_after), *shlex.split(setup.bench_flags)]
 
     def status(self) -> Report:
         return status_of(self.cluster)
 
-    def storage_names(self) -> list[str]:
-        return [node["name"] for node in self.status()["nodes"] if node["role"] == "storage"]
+    def epochs(self) -> int:
+        return sum(shard["epoch"] for shard in self.status()["shards"])
 
     def bench(self, flags: str) -> Report:
         """Failed calls are a result, but a wrong answer ends everything."""
         command = [*self.command, "--seed", str(next(self.seeds)), *flags.split()]
-        began = time.monotonic()
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if not done.stdout:
             raise RuntimeError(f"{shlex.join(command)}: {done.stderr.strip()}")
@@ -76,9 +79,49 @@ class Rig:
         if report["wrong_answers"] > 0:
             raise WrongAnswer("\n".join(report["wrong_examples"]))
         del report["windows"], report["timeline"]
-        return report | {"wall_seconds": time.monotonic() - began}
+        return report
 
-    def background_bytes(self) -> float:
-        """Grows while storage copies held records or merges its index."""
+    def depth(self) -> Report:
+        """Of all the storage nodes together."""
         metrics = self.cluster.metrics("storage")
-        return metrics["storage_held_written_bytes_total"] + metrics["index_merged_bytes_total"]
+        log_bytes = metrics["log_stored_bytes"] + metrics["storage_held_file_bytes"]
+        cache_bytes = self.loops * (RECORD_CACHE_BYTES + INDEX_BYTES) + self.evictor.most_bytes
+        usage = subprocess.run(["du", "-scB1", *self.folders], capture_output=True, text=True, check=False)
+        return {
+            "log_bytes": log_bytes,
+            "cache_bytes": cache_bytes,
+            "times_the_caches": log_bytes / cache_bytes,
+            "disk_bytes": int(usage.stdout.split()[-2]),
+            "memory_bytes": metrics["process_resident_memory_bytes"],
+            "trimmed_before": self.status()["trimmed_before"],
+        }
+
+
+def status_of(cluster: Cluster) -> Report:
+    status: Report = json.loads(cluster.run("status --json"))
+    return status
+
+
+def storage_nodes(cluster: Cluster) -> list[Report]:
+    return [node for node in status_of(cluster)["nodes"] if node["role"] == "storage"]
+
+
+@contextmanager
+def scaled_cluster(setup: Setup) -> Iterator[Rig]:
+    # The log must grow with the loops, and only a cluster can tell how many the flags give.
+    with fresh_cluster(setup.servers, setup.data, setup.up_flags) as trial:
+        live = setup.live_for_a_loop * max(node["loops"] for node in storage_nodes(trial))
+    settings = {f"storage.{name}": f"{mib}MiB" for name, mib in RECORD_CACHES_MIB.items()} | {
+        "storage.index_cache": f"{INDEX_CACHE_MIB}MiB",
+        "storage.index_postings": INDEX_POSTINGS,
+        "retention.size": f"{int(live * STEPS_FOR_A_SHIPMENT * KEPT_SHARE) * LOGGED_BYTES // 1024}KiB",
+        "retention.ids": "5s",
+    }
+    scaled = " ".join(f"--set {name}={value}" for name, value in settings.items())
+    with fresh_cluster(setup.servers, setup.data, f"{scaled} {setup.up_flags}") as cluster:
+        rig = Rig(setup, cluster, live)
+        rig.evictor.start()
+        try:
+            yield rig
+        finally:
+            rig.evictor.stop()

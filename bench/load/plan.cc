@@ -102,7 +102,8 @@ Result<Plan> Plan::make(const Settings& settings) {
   if (const Status asked = ask_cluster(plan); !asked) return asked.failure();
   std::random_device device;
   const uint64_t salt = plan.processes() > 1 ? settings.seed : uint64_t{device()} << 32 | device();
-  plan.run_name = Name({}, hash64(encoded(from_seconds(settings.start_at_unix_seconds).count()), salt) >> 16).view();
+  plan.run_name =
+      Name({}, hash64(encoded(from_seconds(settings.start_at_unix_seconds).count()), salt) >> 16).view();
   return plan;
 }
 

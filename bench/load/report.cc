@@ -223,7 +223,8 @@ std::string disk_and_loop_lines(const Json& json) {
   std::string out;
   if (const Json& disk = json["disk"]; !disk.is_null()) {
     out += fmt::format(
-        "disk: {:.0f} reads/s of {:.0f} MB/s, {:.0f} writes/s of {:.0f} MB/s; a step: {:.2f} reads of {:.1f} kB, "
+        "disk: {:.0f} reads/s of {:.0f} MB/s, {:.0f} writes/s of {:.0f} MB/s; a step: {:.2f} reads of {:.1f} "
+        "kB, "
         "{:.1f} kB written\n",
         number(disk["reads_per_s"]), number(disk["read_bytes_per_s"]) / 1e6, number(disk["writes_per_s"]),
         number(disk["written_bytes_per_s"]) / 1e6, number(disk["reads_per_step"]),

@@ -97,7 +97,9 @@ uint64_t Results::error_count() const {
   return total;
 }
 
-Status Results::save(const std::string& path) const { return save_checked(path, kFileHeader, encoded(*this)); }
+Status Results::save(const std::string& path) const {
+  return save_checked(path, kFileHeader, encoded(*this));
+}
 
 Result<Results> Results::load(const std::string& path) {
   return load_checked<Results>(path, kFileHeader, "a result file");

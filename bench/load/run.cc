@@ -29,8 +29,8 @@ constexpr std::array<JobType, 9> kJobTypes = {{{"steps", make_steps_job},
                                                {"scan", make_scan_job},
                                                {"waiters", make_waiters_job},
                                                {"hot", make_hot_tag_job},
-{"age", make_steps_job},
-{"resume", make_resume_job}}};
+                                               {"age", make_steps_job},
+                                               {"resume", make_resume_job}}};
 
 Duration own_cpu_time() {
   timespec time{};
@@ -51,7 +51,9 @@ Status allow_connections(const Settings& settings) {
 // What has been used so far.
 struct Sample {
   Sample(const std::vector<ServerNode>& nodes, const Settings& settings)
-      : own_cpu(own_cpu_time()), disk(sample_disks(nodes)), servers(sample_cpu(nodes, settings.client.ca_file)) {}
+      : own_cpu(own_cpu_time()),
+        disk(sample_disks(nodes)),
+        servers(sample_cpu(nodes, settings.client.ca_file)) {}
 
   Duration own_cpu;
   std::optional<DiskUse> disk;

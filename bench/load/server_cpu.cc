@@ -136,7 +136,8 @@ void add_cpu_use(Results& results, const std::vector<ServerNode>& nodes, const C
   for (size_t i = 0; i < nodes.size(); ++i) {
     const auto& from = first[i];
     const auto& to = last[i];
-    // A count that fell is a restarted node's. The kernel's file is coarser than the metric, by a tick or two.
+    // A count that fell is a restarted node's. The kernel's file is coarser than the metric, by a tick or
+    // two.
     if (!from || !to || to->seconds + kCoarseSeconds < from->seconds || to->at <= from->at) {
       ++results.totals.nodes_unmeasured;
       continue;

@@ -16,7 +16,9 @@ double draw_log_normal(Random& random) {
   return std::exp(radius * std::cos(2 * std::numbers::pi * random.fraction()) - 0.5);
 }
 
-double draw_pareto(Random& random) { return kParetoLeast * std::pow(1 - random.fraction(), -1 / kParetoShape); }
+double draw_pareto(Random& random) {
+  return kParetoLeast * std::pow(1 - random.fraction(), -1 / kParetoShape);
+}
 
 }  // namespace
 

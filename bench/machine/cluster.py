@@ -54,13 +54,15 @@ class Cluster:
     def metrics_of(self, name: str) -> dict[str, float]:
         return watching.metrics([f"http://{node['http']}" for node in self._nodes() if node["name"] == name])
 
-    def kill(self, name: str) -> None:
-        """Returns once the node has died."""
+    def kill(self, *names: str) -> None:
+        """Returns once the nodes have died."""
         nodes = json.loads(self.run("status --json"))["nodes"]
-        process = os.pidfd_open(next(node["pid"] for node in nodes if node["name"] == name))
-        signal.pidfd_send_signal(process, signal.SIGKILL)
-        select.select([process], [], [])
-        os.close(process)
+        processes = [os.pidfd_open(node["pid"]) for node in nodes if node["name"] in names]
+        for process in processes:
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+        for process in processes:
+            select.select([process], [], [])
+            os.close(process)
 
 
 @contextmanager

@@ -176,7 +176,8 @@ class BenchCommand {
         ->group(group_);
     auto* after = whole("--cold-after", s.cold_after_records, 0, INT64_MAX,
                         "A shipment is cold once the log has grown by more records since its use");
-    command_.add_option("--cold", s.cold_fraction, "Fraction of steps that begin by replaying a cold shipment")
+    command_
+        .add_option("--cold", s.cold_fraction, "Fraction of steps that begin by replaying a cold shipment")
         ->check(between(0, 1))
         ->needs(after)
         ->group(group_);
@@ -253,7 +254,7 @@ class BenchCommand {
     count(age, "--steps", s.records, "How many")->capture_default_str();
     age->add_flag("--reads", s.ages_with_reads, "Keep one read in each, for caches that only reads fill");
     CLI::App* resume = add_job("resume", JobKind::kResume, "Replay the cold shipments of an aged log");
-    count(resume, "--replays", s.replays, "How many. Default: each once");
+    count(resume, "--replays", s.replays, "At most so many. Default: each once");
     count(resume, "--least", s.least_records, "Only those with at least so many records");
     count(resume, "--most", s.most_records, "Only those with at most so many records");
     add_job("waiters", JobKind::kWaiters, "Wake functions that wait in blocking reads");

@@ -12,7 +12,8 @@ class Pool {
  public:
   // With `hands_off`, what threads give back waits to be sent to some process's pool.
   // It begins with `earlier`, and with new ones up to `live`.
-  Pool(const ShipmentRules& rules, std::span<const Shipment> earlier, size_t live, bool hands_off, uint64_t seed);
+  Pool(const ShipmentRules& rules, std::span<const Shipment> earlier, size_t live, bool hands_off,
+       uint64_t seed);
 
   // Adds `count` shipments, drawn at random by their paces.
   void take(std::vector<Shipment>& into, size_t count);

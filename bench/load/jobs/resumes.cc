@@ -27,8 +27,8 @@ class ResumeJob final : public Job {
         chosen_.push_back(&shipment);
       }
     }
-    const size_t wanted = settings.replays > 0 ? settings.replays : std::max<size_t>(chosen_.size(), 1);
-    if (chosen_.size() < wanted) return Failure{text("only ", chosen_.size(), " such shipments are cold")};
+    if (chosen_.empty()) return Failure{"no such shipment is cold"};
+    const size_t wanted = std::min(settings.replays > 0 ? settings.replays : SIZE_MAX, chosen_.size());
     Random random(settings.seed);
     for (size_t i = 0; i < wanted; ++i) std::swap(chosen_[i], chosen_[i + random.below(chosen_.size() - i)]);
     chosen_.resize(wanted);

@@ -52,7 +52,8 @@ class ShipmentRules {
   // Of each pair, the first checks each record of a page, and the second then checks the page.
   Flaw check_latest(const Shipment& shipment, Bytes tag, const client::Record& record, uint64_t seed) const;
   static Flaw check_latest(const Shipment& shipment, const client::Page& page);
-  // The read began at the shipment's cursor. The records must go on from what it has seen, and are added to that.
+  // The read began at the shipment's cursor. The records must go on from what it has seen, and are added to
+  // that.
   Flaw check_range(Shipment& shipment, Bytes tag, const client::Page& page, const client::Record& record,
                    uint64_t seed) const;
   static Flaw check_range(const Shipment& shipment, const client::Page& page);

@@ -62,7 +62,9 @@ class StepsJob final : public Job {
   }
 
   // An ageing ends after its count of steps, or once an append has been given up.
-  bool has_aged_enough() { return aged_steps_.fetch_add(1, std::memory_order_relaxed) >= plan_.settings.records; }
+  bool has_aged_enough() {
+    return aged_steps_.fetch_add(1, std::memory_order_relaxed) >= plan_.settings.records;
+  }
   void end_ageing() { aged_steps_ = plan_.settings.records; }
 
   ShipmentRules& rules() { return rules_; }
@@ -388,7 +390,7 @@ class StepFunction final : public Function {
   Call call_;  // The append's.
   int reads_left_ = 0;
   Replay replay_ = Replay::kNone;
-  uint64_t wake_steps_left_ = 0;  // Until then it keeps the shipment.
+  uint64_t wake_steps_left_ = 0;        // Until then it keeps the shipment.
   std::optional<size_t> record_depot_;  // Of the record that was last sent.
   uint64_t previous_seq_ = 0;
   std::optional<uint64_t> condition_;

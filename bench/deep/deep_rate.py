@@ -1,0 +1,61 @@
+"""Finds the highest offered rate at which cold resumes keep a p99 of 50 ms.
+
+Storage copies held records only now and then, and is much slower meanwhile. A short trial can miss that, so
+a rate counts only once it has held for the whole time. The search comes from above, since a rate that is too
+high mostly fails early.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from rig import Report
+
+# A trial runs in these parts of its time, so that it can end as soon as it has failed.
+SLICES = (0.075, 0.125, 0.2, 0.2, 0.2, 0.2)
+SLOW_SHARE = 0.01
+STEP_DOWN = 0.9
+# After a slice in which most resumes were slow.
+LONG_STEP_DOWN = 0.8
+# Of the first rate. Below that the search gives up.
+LEAST_SHARE = 0.05
+
+Offer = Callable[[int, float], Report]
+
+
+@dataclass
+class Search:
+    rate: int = 0  # Zero if none has held.
+    slices: list[Report] = field(default_factory=list)
+    failed_rates: list[int] = field(default_factory=list)
+
+
+def resumes_in(slices: list[Report]) -> int:
+    return sum(report["cold_resume_ms"]["count"] for report in slices)
+
+
+def slow_in(slices: list[Report]) -> int:
+    return sum(report["slow_cold_resumes"] for report in slices)
+
+
+def run_trial(offer: Offer, rate: int, share: float, seconds: float) -> tuple[bool, list[Report]]:
+    slices: list[Report] = []
+    for part in SLICES:
+        slices.append(report := offer(rate, part * seconds))
+        if report["errors"] or report["shed"] or slow_in(slices) > SLOW_SHARE * rate * share * seconds:
+            return False, slices
+    return slow_in(slices) <= SLOW_SHARE * resumes_in(slices), slices
+
+
+def find_deep_rate(offer: Offer, first_rate: float, share: float, seconds: float) -> Search:
+    """`offer` runs an open loop at a rate for some seconds. `share` of its steps begin with a cold resume."""
+    search = Search()
+    rate = int(first_rate)
+    while rate > LEAST_SHARE * first_rate:
+        has_held, slices = run_trial(offer, rate, share, seconds)
+        if has_held:
+            search.rate, search.slices = rate, slices
+            break
+        search.failed_rates.append(rate)
+        is_far_off = 2 * slow_in(slices[-1:]) > resumes_in(slices[-1:])
+        rate = int(rate * (LONG_STEP_DOWN if is_far_off else STEP_DOWN))
+    return search
