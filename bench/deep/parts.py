@@ -8,7 +8,7 @@ from watching import eventually
 
 LEAST_DEPTH = 10
 FUNCTIONS_FOR_A_LOOP = 800
-AGEING_FUNCTIONS_FOR_A_LOOP = 2700
+AGEING_FUNCTIONS_FOR_A_LOOP = 1600
 WAKE_STEPS = 4
 HEADLINE_SHARE = 0.1
 # For the default 250,000 live shipments. Fewer get fewer.

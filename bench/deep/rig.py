@@ -18,10 +18,10 @@ from page_cache import Evictor
 Report = dict[str, Any]
 
 MIB = 1 << 20
-# For each storage loop. Together they are a twentieth of the defaults.
+# For each storage loop. Together they are about a twentieth of the defaults.
 RECORD_CACHES_MIB = {"recent": 8, "live": 4, "cache": 8}
-INDEX_CACHE_MIB = 2
-INDEX_POSTINGS = 32_768
+INDEX_CACHE_MIB = 4
+INDEX_POSTINGS = 65_536
 # The index also keeps idle tags' last numbers, and about three times its newest postings.
 INDEX_BYTES = 2 * INDEX_CACHE_MIB * MIB + 3 * 48 * INDEX_POSTINGS
 RECORD_CACHE_BYTES = sum(RECORD_CACHES_MIB.values()) * MIB
