@@ -37,6 +37,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [tag-index](tag-index.md): Why the index has its own files and not RocksDB's, with measurements.
 - [one-index-in-memory](one-index-in-memory.md): One structure in memory for pending and ordered records.
 - [deep-index](deep-index.md): Mending bad pages from parity, and bounded memory for trimmed tags.
+- [deep-job](deep-job.md): Measuring the main job on a log far larger than memory, and the figures of 0.5.0.
+- [tag-pages](tag-pages.md): The design, not yet built, of a cache on disk that keeps each live tag's records together.
 - [a-deep-loop](a-deep-loop.md): 220M records in one loop, killed, damaged and resumed, and what follows for 30 TB.
 - [wider-id-hashes](wider-id-hashes.md): Keeping 64 bits of a request ID's hash, without indexing old logs again.
 - [cpu-of-storage](cpu-of-storage.md): What a step costs in storage beside the floor, and what each change gained.

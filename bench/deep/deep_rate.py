@@ -13,6 +13,10 @@ from rig import Report
 # A trial runs in these parts of its time, so that it can end as soon as it has failed.
 SLICES = (0.075, 0.125, 0.2, 0.2, 0.2, 0.2)
 SLOW_SHARE = 0.01
+# Of the steps that begin in a trial, this share must also end in it.
+LEAST_ENDED = 0.95
+# Of the resumes that were asked for. With fewer, the log has too few cold shipments to give a result.
+LEAST_COLD = 0.8
 STEP_DOWN = 0.9
 # After a slice in which most resumes were slow.
 LONG_STEP_DOWN = 0.8
@@ -24,7 +28,7 @@ Offer = Callable[[int, float], Report]
 
 @dataclass
 class Search:
-    rate: int = 0  # Zero if none has held.
+    rate: int = 0  # Zero if none has held, or too few shipments were cold.
     slices: list[Report] = field(default_factory=list)
     failed_rates: list[int] = field(default_factory=list)
 
@@ -37,11 +41,21 @@ def slow_in(slices: list[Report]) -> int:
     return sum(report["slow_cold_resumes"] for report in slices)
 
 
+def begun_in(slices: list[Report]) -> int:
+    return sum(report["step_ms"]["count"] for report in slices)
+
+
+def keeps_up(slices: list[Report]) -> bool:
+    """Resumes may be quick while the appends after them pile up."""
+    has_failed = any(report["errors"] or report["shed"] for report in slices)
+    return not has_failed and sum(report["steps"] for report in slices) >= LEAST_ENDED * begun_in(slices)
+
+
 def run_trial(offer: Offer, rate: int, share: float, seconds: float) -> tuple[bool, list[Report]]:
     slices: list[Report] = []
     for part in SLICES:
-        slices.append(report := offer(rate, part * seconds))
-        if report["errors"] or report["shed"] or slow_in(slices) > SLOW_SHARE * rate * share * seconds:
+        slices.append(offer(rate, part * seconds))
+        if not keeps_up(slices) or slow_in(slices) > SLOW_SHARE * rate * share * seconds:
             return False, slices
     return slow_in(slices) <= SLOW_SHARE * resumes_in(slices), slices
 
@@ -53,7 +67,8 @@ def find_deep_rate(offer: Offer, first_rate: float, share: float, seconds: float
     while rate > LEAST_SHARE * first_rate:
         has_held, slices = run_trial(offer, rate, share, seconds)
         if has_held:
-            search.rate, search.slices = rate, slices
+            is_cold_enough = resumes_in(slices) > LEAST_COLD * share * begun_in(slices)
+            search.rate, search.slices = rate if is_cold_enough else 0, slices
             break
         search.failed_rates.append(rate)
         is_far_off = 2 * slow_in(slices[-1:]) > resumes_in(slices[-1:])

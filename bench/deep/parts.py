@@ -2,7 +2,7 @@
 
 import time
 
-from deep_rate import find_deep_rate, resumes_in, slow_in
+from deep_rate import begun_in, find_deep_rate, resumes_in, slow_in
 from rig import KEPT_SHARE, STEPS_FOR_A_SHIPMENT, Report, Rig
 from watching import eventually
 
@@ -114,7 +114,7 @@ class Parts:
 
         search = find_deep_rate(offer, first_rate, share, self.seconds)
         resumes = resumes_in(search.slices)
-        cold_share = resumes / max(sum(report["step_ms"]["count"] for report in search.slices), 1)
+        cold_share = resumes / max(begun_in(search.slices), 1)
         slow_share = slow_in(search.slices) / max(resumes, 1)
         self.note(
             f"deep rate at {share:.0%}",

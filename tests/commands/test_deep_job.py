@@ -24,7 +24,8 @@ class Servers:
         is_slowed = began % 20 + seconds > 15
         resumes = int(rate * seconds / 10)
         slow = resumes // 4 if rate > (self.slowed if is_slowed else self.calm) else 0
-        return {"cold_resume_ms": {"count": resumes}, "slow_cold_resumes": slow, "errors": 0, "shed": 0}
+        steps = {"steps": 10 * resumes, "step_ms": {"count": 10 * resumes}, "errors": 0, "shed": 0}
+        return steps | {"cold_resume_ms": {"count": resumes}, "slow_cold_resumes": slow}
 
 
 class DeepRate(unittest.TestCase):
@@ -35,6 +36,18 @@ class DeepRate(unittest.TestCase):
 
     def test_is_zero_if_nothing_holds(self) -> None:
         self.assertEqual(find_deep_rate(Servers(0, 0).offer, 25_000, 0.1, 20).rate, 0)
+
+    def test_is_zero_if_nothing_was_cold(self) -> None:
+        def offer(rate: int, seconds: float) -> dict[str, Any]:
+            return Servers(25_000, 25_000).offer(rate, seconds) | {"cold_resume_ms": {"count": 0}}
+
+        self.assertEqual(find_deep_rate(offer, 25_000, 0.1, 20).rate, 0)
+
+    def test_allows_no_backlog_of_appends(self) -> None:
+        def offer(rate: int, seconds: float) -> dict[str, Any]:
+            return Servers(25_000, 25_000).offer(rate, seconds) | {"steps": min(rate, 12_000) * seconds}
+
+        self.assertTrue(10_800 < find_deep_rate(offer, 25_000, 0.1, 20).rate < 12_700)
 
     def test_allows_no_failed_or_shed_step(self) -> None:
         for trouble in "errors", "shed":
