@@ -8,17 +8,9 @@ namespace {
 // The log's next sync may have to wait for one such write.
 constexpr size_t kWriteBytes = 256 * kKiB;
 
-// At 16 bits a key, a filter is wrong about once in a thousand. Both filters share a budget for each
-// posting, which bounds memory. Tags come first, so IDs run short only where nearly every tag has one record.
+// At 16 bits a key, a filter is wrong about once in a thousand. In a deep log most tags have one record in a
+// run, and without a filter of its own each new ID of an old tag would cost a read.
 constexpr size_t kBitsPerKey = 16;
-constexpr size_t kBitsPerPosting = 17;
-constexpr size_t kLeastUsefulBitsPerKey = 4;
-
-size_t id_filter_bits(size_t postings, size_t tags, size_t ids) {
-  const size_t budget = postings * kBitsPerPosting;
-  const size_t bits = std::min(ids * kBitsPerKey, budget - std::min(budget, tags * kBitsPerKey));
-  return bits < ids * kLeastUsefulBitsPerKey ? 0 : std::max<size_t>(bits, 1);
-}
 
 }  // namespace
 
@@ -102,7 +94,6 @@ void RunWriter::note(std::span<const Posting> group) {
   signposts_.back().postings += group.size();
   // An ID goes in the filter of the section where a search for it will look.
   if (kind_ != GroupKind::kBySeq) {
-    budget_postings_ += group.size();
     for (const Posting& posting : group) {
       if (has_id(tag_, posting)) id_hashes_.push_back(request_hash(hash, posting.id_hash));
     }
@@ -125,7 +116,7 @@ void RunWriter::end_block() {
 
 void RunWriter::end_section() {
   if (signposts_.empty()) return;
-  const size_t id_bits = id_filter_bits(budget_postings_, tag_hashes_.size(), id_hashes_.size());
+  const size_t id_bits = std::max<size_t>(id_hashes_.size() * kBitsPerKey, 1);
   Summary summary{Filter(tag_hashes_, tag_hashes_.size() * kBitsPerKey), Filter(id_hashes_, id_bits),
                   signposts_};
   const Region blocks{section_offset_, position() - section_offset_};
@@ -138,7 +129,6 @@ void RunWriter::end_section() {
   signposts_.clear();
   tag_hashes_.clear();
   id_hashes_.clear();
-  budget_postings_ = 0;
   if (out_.size() >= kWriteBytes) write_out(round_down(out_.size()));
 }
 

@@ -93,7 +93,6 @@ class RunWriter {
   std::vector<Signpost> signposts_;
   std::vector<uint64_t> tag_hashes_;
   std::vector<uint64_t> id_hashes_;
-  size_t budget_postings_ = 0;
 
   BlockWriter block_;
   uint64_t block_offset_ = 0;
