@@ -43,7 +43,7 @@ void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPostin
 
 void HeldEstimate::poll() {
   const Holds& holds = history_.holds();
-  if (!holds.any()) return set(0);
+  if (!holds.any()) return clear();
   const uint64_t position = context_.log.end_position();
   if (position < due_position_ && holds.copied_forward() < due_copied_forward_ &&
       context_.env.now < due_time_)
@@ -51,14 +51,22 @@ void HeldEstimate::poll() {
   std::vector<Sample> samples;
   Lookup lookup = holds.samples(samples);
   uint64_t bytes = 0;
+  uint64_t trimmed_bytes = 0;
+  uint64_t trimmed_held_bytes = 0;
   // It goes on after a lookup that must wait, so that the next poll finds all of them loaded.
   for (const auto& [tag, seq, size_bytes] : samples) {
     Hold hold;
     lookup = std::max(lookup, history_.hold(tag, hold));
     bytes += hold.state() == HoldState::kHeld && seq >= hold.floor() ? size_bytes : 0;
+    if (seq >= context_.state().trims().before) continue;
+    // A released tag is copied too, until a trim has passed its last record.
+    trimmed_bytes += size_bytes;
+    trimmed_held_bytes += hold.keeps_records() && seq >= hold.floor() ? size_bytes : 0;
   }
   if (lookup != Lookup::kReady) return;
   set(bytes);
+  4 * trimmed_held_bytes > trimmed_bytes ? void(context_.much_is_held.insert(shard_))
+                                         : void(context_.much_is_held.erase(shard_));
   due_time_ = context_.env.now + kInterval;
   due_position_ = position + (uint64_t{1} << spacing_bits(context_.log));
   due_copied_forward_ = holds.copied_forward() + 1;

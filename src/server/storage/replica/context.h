@@ -142,6 +142,8 @@ struct Context {
   std::set<ShardId> trims_awaiting_writes;
   // How far each shard must copy its held records forward before any more of its log can go.
   std::map<ShardId, SeqNum> next_steps;
+  // The shards in whose trimmed part of the log much is still held.
+  std::set<ShardId> much_is_held;
   size_t moving_passes = 0;  // That rewrite or shift a held file.
   uint64_t checkpoints_wanted = 0;
   uint64_t checkpoints_begun = 0;

@@ -166,10 +166,13 @@ void Reclaimer::tell_index() {
 bool Reclaimer::has_waited(const Awaited& awaited) const {
   const uint64_t kept = awaited.tail + 1 - awaited.trims.before;
   const uint64_t added = context_.state().tail() - awaited.tail;
-  if (context_.env.now >= awaited.seen_at + kLongestCopyDelay) return true;
+  // On a quiet log nothing is gained by waiting, since no later trim will pass the releases soon.
+  const bool may_gain = added >= kCheapCopyRecords && context_.much_is_held.contains(replica_log_.shard());
+  if (context_.env.now >= awaited.seen_at + kLongestCopyDelay && !may_gain) return true;
+  const bool is_short_of_room = context_.log.stored_bytes() > context_.log.room_bytes() / 2;
+  if (is_short_of_room && context_.env.now >= awaited.seen_at + kLongestCopyDelay) return true;
   if (added < std::max(context_.id_grace_records, kept / 4)) return false;
-  return added >= kept || kept < kCheapCopyRecords || !replica_log_.holds().any() ||
-         context_.log.stored_bytes() > context_.log.room_bytes() / 2;
+  return added >= kept || kept < kCheapCopyRecords || !replica_log_.holds().any() || is_short_of_room;
 }
 
 uint64_t Reclaimer::spacing(Offset length) const {
