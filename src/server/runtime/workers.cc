@@ -1,5 +1,7 @@
 #include "server/runtime/workers.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
 #include "common/base/check.h"
 #include "server/runtime/system.h"
 
@@ -30,6 +32,7 @@ void Workers::start(std::function<void()> work) {
 
 void Workers::serve() {
   name_this_thread(name_);
+  if (name_ == "job" && getenv("P_NICE")) setpriority(PRIO_PROCESS, gettid(), 5);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;
