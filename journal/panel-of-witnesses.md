@@ -97,3 +97,15 @@ Twins, the handover and the rule for blank sets beyond f aren't modelled. An ear
 - A number can still be reused if every sequencer loses it, one witness silently has an old disk, and the other that has it is late.
 - A loss of more than about 7 kB of entries stops the cluster. So can a smaller one that has the witnesses' own registrations: a registered witness takes its end from the metalog, and if that is ahead of what it was sent, it drops its entries.
   That stopped 2 of 15,000 seeds, with no wrong answer, so random runs now leave such losses out. A witness that also took earlier entries which chain to its own would mend them. That isn't built.
+
+## A later sweep, and the cost
+Four of the 65,000 seeds from 7000000 failed at 2c862df1 (simulated). Seeds 7007096, 7050322 and 7058160 stop, because a storage node has seen entries that every sequencer lacks. In 7045075 a published entry doesn't continue the hash chain, after an election by all. None is traced.
+
+That commit ran by turns with f3eb1ba7 on 32 cores, with the commands of `docs/performance.md` (measured).
+
+| five turns | f3eb1ba7 | 2c862df1 |
+| --- | --- | --- |
+| peak, in thousands of steps/s | 1,228; 1,241; 1,241; 1,237; 1,137 | 1,141; 1,213; 1,218; 1,177; 1,200 |
+| an idle append's median, in ms | 1.48; 1.48; 1.48; 1.46; 1.80 | 1.52; 1.34; 1.51; 1.29; 1.38 |
+
+So the peak is 0.97 times as high, and the idle append takes 0.93 times as long, where the aim was 0.75. Three earlier turns, on a host that stole much time, peaked at 1,186, 1,016 and 711 against 843, 813 and 728.
