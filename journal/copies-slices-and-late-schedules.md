@@ -17,7 +17,7 @@
 - **Left open:** a restart that has read the history before an erasure can append its copy after it. Erasing the original again then finds a copy with a default ID.
 
 ## Old self-run workflows
-SDKs before 0.5.0 wrote no note for a workflow that they ran themselves, so only a walk of the held tags finds it. That [took 5 to 10 s for a million tags](bugs/lists-miss-an-old-self-run-workflow.md), and was left out past 16,000. `cancel_all` then missed such workflows in silence.
+SDKs before 0.5.0 wrote no note for a workflow that they ran themselves, so only a walk of the held tags finds it. That [took 5 to 10 s for a million tags](bugs/workflows.md#lists-miss-an-old-self-run-workflow), and was left out past 16,000. `cancel_all` then missed such workflows in silence.
 
 | option | result |
 | --- | --- |

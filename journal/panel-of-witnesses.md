@@ -6,7 +6,7 @@ The [first witnesses](witnesses.md) synced only a cut's place, after the sequenc
 - **Numbers could be given out twice.** A story stalled the witnesses, cut the power, and damaged each sequencer's last chunks. A record's number went from 2 to 3, with 3 and with 12 storage nodes (simulated).
 - **An append synced three times in a row.** The idle median rose by half, and 40,000 functions on separate machines lost 15 to 23% (measured).
 
-[Three attempts](bugs/stalled-witnesses-miss-a-shortened-metalog.md) had failed, and a proof said that no whole fix exists. The proof is right, but it only forces a choice: after a restart of all sequencers, one shard can't go on while the witnesses' shard is away.
+[Three attempts](bugs/ordering.md#stalled-witnesses-miss-a-shortened-metalog) had failed, and a proof said that no whole fix exists. The proof is right, but it only forces a choice: after a restart of all sequencers, one shard can't go on while the witnesses' shard is away.
 
 ## Options
 The figures are of a prototype, on 18 racks and 24 storage nodes with 40,000 functions. One build changed its rule each second, and each is the mean of 5 to 8 seconds, in thousands of steps/s (measured).

@@ -21,8 +21,8 @@
 #include "common/base/check.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
-#include "server/workflows/notes.h"
-#include "server/workflows/requests.h"
+#include "server/workflows/history/notes.h"
+#include "server/workflows/history/requests.h"
 
 namespace metalog {
 namespace {

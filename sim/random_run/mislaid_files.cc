@@ -1,6 +1,6 @@
 #include "sim/random_run/mislaid_files.h"
 
-#include "server/storage/anchor.h"
+#include "server/storage/custody/anchor.h"
 #include "sim/random_run/draw.h"
 
 namespace metalog::sim {

@@ -1,7 +1,7 @@
 #include "sim/random_run/ruined_segments.h"
 
 #include "common/wire/reading.h"
-#include "server/storage/anchor.h"
+#include "server/storage/custody/anchor.h"
 #include "server/storage/log/manifest.h"
 #include "server/storage/log/segment_file.h"
 

@@ -7,7 +7,7 @@
 #include "cli/validators.h"
 #include "cli/workflow_report.h"
 #include "server/runtime/system.h"
-#include "server/workflows/cron.h"
+#include "server/workflows/schedules/cron.h"
 
 namespace metalog::cli {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/commands.h"
-#include "server/workflows/context.h"
+#include "server/workflows/base/context.h"
 
 namespace metalog::cli {
 

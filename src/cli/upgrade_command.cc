@@ -4,7 +4,7 @@
 #include "cli/see_through.h"
 #include "cli/target.h"
 #include "server/node/admin.h"
-#include "server/sequencer/upgrade.h"
+#include "server/sequencer/admin/upgrade.h"
 
 namespace metalog::cli {
 namespace {

@@ -8,9 +8,9 @@
 #include "cli/workflow_report.h"
 #include "client/json/answers.h"
 #include "common/wire/workflow.h"
-#include "server/workflows/listing.h"
-#include "server/workflows/query.h"
-#include "server/workflows/restart.h"
+#include "server/workflows/history/restart.h"
+#include "server/workflows/lists/listing.h"
+#include "server/workflows/lists/query.h"
 
 namespace metalog::cli {
 namespace {

@@ -12,7 +12,7 @@
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/workflow.h"
-#include "server/workflows/summary.h"
+#include "server/workflows/history/summary.h"
 
 namespace metalog::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include "common/base/json_view.h"
 #include "common/base/result.h"
 #include "metalog/client.h"
-#include "server/workflows/table.h"
+#include "server/workflows/history/table.h"
 
 namespace metalog::cli {
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
+SCRIPTS = {path.stem: path for path in HERE.glob("scripts/*/*.py")}
 RIGHT, SKIPPED = 0, 77
 LIMIT_S = 400
 ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
@@ -25,7 +26,7 @@ def run(name, flags):
     env = {k: v for k, v in os.environ.items() if not k.startswith("METALOG_") or k in KEPT_SETTINGS}
     env |= {"PYTHONPATH": f"{HERE}:{ROOT}/clients/python/src", "PYTHONDONTWRITEBYTECODE": "1"}
     env["PATH"] += f":{ROOT}/.tools/python/bin:{ROOT}/.tools/nginx/usr/sbin"
-    case = [sys.executable, "-m", "kit", str(HERE / f"scripts/{name}.py"), *flags]
+    case = [sys.executable, "-m", "kit", str(SCRIPTS[name]), *flags]
     # The shell stays as the namespace's first process, which collects the nodes that `metalog up` leaves.
     shell = ["bash", "-c", f'ip link set lo up && timeout --foreground -k 20 {LIMIT_S} "$@"; exit $?', "-"]
     with tempfile.TemporaryDirectory(prefix="case-", ignore_cleanup_errors=True) as folder:
@@ -34,7 +35,7 @@ def run(name, flags):
 
 
 def main():
-    names = sorted(path.stem for path in HERE.glob("scripts/*.py"))
+    names = sorted(SCRIPTS)
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--allow-expected", action="store_true", help="skip a listed case that fails")
     parser.add_argument("name", choices=names, metavar="NAME")

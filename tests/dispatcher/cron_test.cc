@@ -1,4 +1,4 @@
-#include "server/workflows/cron.h"
+#include "server/workflows/schedules/cron.h"
 
 #include <gmock/gmock.h>
 

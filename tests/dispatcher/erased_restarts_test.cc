@@ -1,6 +1,6 @@
 // A workflow can't be erased while a restart's copy has its data.
 #include "dispatcher/stories.h"
-#include "server/workflows/restart.h"
+#include "server/workflows/history/restart.h"
 
 namespace metalog::sim {
 namespace {

@@ -1,6 +1,6 @@
 // Clients write what only dispatchers or SDKs should, or use those request IDs by chance.
 #include "dispatcher/stories.h"
-#include "server/workflows/roster.h"
+#include "server/workflows/roster/roster.h"
 
 namespace metalog::sim {
 namespace {

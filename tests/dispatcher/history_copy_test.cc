@@ -1,5 +1,5 @@
 // A restart copies a prefix of the history, or is refused.
-#include "server/workflows/history_copy.h"
+#include "server/workflows/history/history_copy.h"
 
 #include <gmock/gmock.h>
 

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/random.h"
-#include "server/workflows/notes.h"
+#include "server/workflows/history/notes.h"
 
 namespace metalog::json {
 namespace {

@@ -1,7 +1,7 @@
 // What makes no note.
 #include "dispatcher/stories.h"
-#include "server/workflows/erased_workflows.h"
-#include "server/workflows/listing.h"
+#include "server/workflows/history/erased_workflows.h"
+#include "server/workflows/lists/listing.h"
 
 namespace metalog::sim {
 namespace {

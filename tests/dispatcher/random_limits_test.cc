@@ -2,7 +2,7 @@
 // their engines and their calls' answers, and though workflows drop such steps or are ended by force.
 // METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
-#include "server/workflows/requests.h"
+#include "server/workflows/history/requests.h"
 #include "sim/random_run/draw.h"
 #include "support/seeds.h"
 

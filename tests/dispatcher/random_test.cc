@@ -3,8 +3,8 @@
 // random_timing_test.cc checks how soon and how often they are called.
 // METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
-#include "server/workflows/retirement.h"
-#include "server/workflows/schedule.h"
+#include "server/workflows/roster/retirement.h"
+#include "server/workflows/schedules/schedule.h"
 #include "sim/random_run/faults.h"
 #include "support/seeds.h"
 

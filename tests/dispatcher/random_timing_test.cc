@@ -3,7 +3,7 @@
 // are excused for some seconds after a fault. The rig checks that no call outlives its timeout.
 // METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
-#include "server/workflows/schedule.h"
+#include "server/workflows/schedules/schedule.h"
 #include "sim/random_run/draw.h"
 #include "support/seeds.h"
 

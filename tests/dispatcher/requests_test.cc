@@ -1,6 +1,6 @@
 // Starts and cancels whose appends meet a crash, a trim or a refusal.
 #include "dispatcher/stories.h"
-#include "server/workflows/restart.h"
+#include "server/workflows/history/restart.h"
 
 namespace metalog::sim {
 namespace {

@@ -1,8 +1,8 @@
 #include "dispatcher/rig.h"
 
 #include "common/base/json_view.h"
-#include "server/workflows/notes.h"
-#include "server/workflows/requests.h"
+#include "server/workflows/history/notes.h"
+#include "server/workflows/history/requests.h"
 
 namespace metalog::sim {
 namespace {

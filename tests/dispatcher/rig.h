@@ -6,9 +6,9 @@
 #include <set>
 
 #include "dispatcher/wire_log.h"
-#include "server/workflows/catalog.h"
-#include "server/workflows/dispatcher.h"
-#include "server/workflows/rows.h"
+#include "server/workflows/calls/dispatcher.h"
+#include "server/workflows/lists/catalog.h"
+#include "server/workflows/lists/rows.h"
 
 namespace metalog::sim {
 

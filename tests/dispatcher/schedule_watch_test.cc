@@ -1,5 +1,5 @@
 // An engine without functions finds out whether there is a schedule.
-#include "server/workflows/schedule_watch.h"
+#include "server/workflows/schedules/schedule_watch.h"
 
 #include "dispatcher/stories.h"
 

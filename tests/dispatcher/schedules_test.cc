@@ -1,8 +1,8 @@
 // A schedule starts one workflow for each of its times.
 #include "dispatcher/stories.h"
 #include "server/ordering/incarnations.h"
-#include "server/workflows/retirement.h"
-#include "server/workflows/scheduler.h"
+#include "server/workflows/roster/retirement.h"
+#include "server/workflows/tables/scheduler.h"
 
 namespace metalog::sim {
 namespace {

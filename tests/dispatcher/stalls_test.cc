@@ -1,7 +1,7 @@
 // A workflow that can go on is called.
 #include "common/wire/admin.h"
 #include "dispatcher/stories.h"
-#include "server/workflows/retirement.h"
+#include "server/workflows/roster/retirement.h"
 
 namespace metalog::sim {
 namespace {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "dispatcher/rig.h"
-#include "server/workflows/notes.h"
-#include "server/workflows/requests.h"
+#include "server/workflows/history/notes.h"
+#include "server/workflows/history/requests.h"
 
 namespace metalog::sim {
 

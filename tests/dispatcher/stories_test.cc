@@ -1,8 +1,8 @@
 #include "dispatcher/stories.h"
 
-#include "server/workflows/notes.h"
-#include "server/workflows/requests.h"
-#include "server/workflows/retirement.h"
+#include "server/workflows/history/notes.h"
+#include "server/workflows/history/requests.h"
+#include "server/workflows/roster/retirement.h"
 
 namespace metalog::sim {
 namespace {

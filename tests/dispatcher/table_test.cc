@@ -1,12 +1,12 @@
-#include "server/workflows/table.h"
+#include "server/workflows/history/table.h"
 
 #include <gmock/gmock.h>
 
 #include <map>
 #include <set>
 
-#include "server/workflows/notes.h"
-#include "server/workflows/roster.h"
+#include "server/workflows/history/notes.h"
+#include "server/workflows/roster/roster.h"
 
 namespace metalog::dispatcher {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/request.h"
-#include "server/workflows/log.h"
+#include "server/workflows/base/log.h"
 #include "sim/cluster/cluster.h"
 
 namespace metalog::sim {

@@ -4,11 +4,11 @@
 #include "common/wire/record.h"
 #include "common/wire/workflow.h"
 #include "fuzz.h"
-#include "server/workflows/cron.h"
-#include "server/workflows/history_copy.h"
-#include "server/workflows/saved_table.h"
-#include "server/workflows/schedule.h"
-#include "server/workflows/summary.h"
+#include "server/workflows/history/history_copy.h"
+#include "server/workflows/history/summary.h"
+#include "server/workflows/schedules/cron.h"
+#include "server/workflows/schedules/schedule.h"
+#include "server/workflows/tables/saved_table.h"
 
 namespace metalog::fuzz {
 namespace {

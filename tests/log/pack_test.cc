@@ -147,7 +147,7 @@ TEST_P(Packing, GoesOnThoughOneSweepFollowsAnother) {
   EXPECT_TRUE(rig.holds_all());
 }
 
-// A known issue: see journal/bugs/bad-sectors-in-packed-segments-stop-shards.md.
+// A known issue: see journal/bugs/disks.md#bad-sectors-in-packed-segments-stop-shards.
 TEST_P(Packing, IsNotExpectedToMendTwoUnreadableMapsInPlace) {
   pack();
   rig.host.disk().options.unreadable =

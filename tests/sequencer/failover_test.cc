@@ -1,6 +1,6 @@
 // When primaries are replaced, and when they are not.
 #include "sequencer/rig.h"
-#include "server/sequencer/seekers.h"
+#include "server/sequencer/health/seekers.h"
 
 namespace metalog::test {
 namespace {

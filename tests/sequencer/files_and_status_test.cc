@@ -3,7 +3,7 @@
 
 #include "common/wire/connectivity.h"
 #include "sequencer/rig.h"
-#include "server/sequencer/sightings.h"
+#include "server/sequencer/health/sightings.h"
 
 namespace metalog::test {
 namespace {

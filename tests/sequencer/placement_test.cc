@@ -1,4 +1,4 @@
-#include "server/sequencer/placement.h"
+#include "server/sequencer/placement/placement.h"
 
 #include <gtest/gtest.h>
 

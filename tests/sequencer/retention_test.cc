@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sequencer/rig.h"
-#include "server/sequencer/declarations.h"
+#include "server/sequencer/admin/declarations.h"
 #include "server/sequencer/raft/messages.h"
 
 namespace metalog::test {

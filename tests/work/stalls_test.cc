@@ -1,7 +1,7 @@
 // What one client does must not cost a shared loop far more than it looks. Nothing here is timed.
 #include <gtest/gtest.h>
 
-#include "server/workflows/notes.h"
+#include "server/workflows/history/notes.h"
 #include "sim/cluster/cluster.h"
 #include "work/allocations.h"
 

@@ -10,7 +10,7 @@
 #include "server/node/probe.h"
 #include "server/node/process.h"
 #include "server/node/secret_file.h"
-#include "server/sequencer/founding_check.h"
+#include "server/sequencer/admin/founding_check.h"
 
 namespace metalog {
 namespace {

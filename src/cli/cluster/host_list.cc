@@ -5,7 +5,7 @@
 
 #include "server/node/sizing.h"
 #include "server/node/spelling.h"
-#include "server/sequencer/placement.h"
+#include "server/sequencer/placement/placement.h"
 
 namespace metalog {
 namespace {

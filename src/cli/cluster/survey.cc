@@ -7,8 +7,8 @@
 #include "client/json/answers.h"
 #include "server/node/probe.h"
 #include "server/node/spelling.h"
-#include "server/sequencer/founding_check.h"
-#include "server/sequencer/upgrade.h"
+#include "server/sequencer/admin/founding_check.h"
+#include "server/sequencer/admin/upgrade.h"
 
 namespace metalog {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cli/cluster/local_cluster.h"
 #include "common/wire/admin.h"
-#include "server/workflows/roster.h"
+#include "server/workflows/roster/roster.h"
 
 namespace metalog {
 

@@ -1,10 +1,10 @@
 #include "server/backup/old_metalogs.h"
 
 #include "server/ordering/carrier.h"
-#include "server/sequencer/object_terms.h"
+#include "server/sequencer/lifetime/object_terms.h"
 #include "server/sequencer/raft/log.h"
 #include "server/sequencer/raft/messages.h"
-#include "server/storage/anchor.h"
+#include "server/storage/custody/anchor.h"
 #include "server/storage/erase/erasure_list.h"
 #include "server/storage/erase/purger.h"
 

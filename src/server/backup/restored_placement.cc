@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "server/sequencer/placement.h"
+#include "server/sequencer/placement/placement.h"
 
 namespace metalog::backup {
 namespace {

@@ -6,7 +6,7 @@
 #include "common/base/json_view.h"
 #include "server/http/call_headers.h"
 #include "server/http/query.h"
-#include "server/workflows/notes.h"
+#include "server/workflows/history/notes.h"
 
 namespace metalog::http {
 namespace {

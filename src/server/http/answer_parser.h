@@ -2,7 +2,7 @@
 #pragma once
 
 #include "server/http/guarded_parser.h"
-#include "server/workflows/context.h"
+#include "server/workflows/base/context.h"
 
 namespace metalog::http {
 

@@ -2,7 +2,7 @@
 // may go to any engine, so the cursor remembers those workflows.
 #pragma once
 
-#include "server/workflows/rows.h"
+#include "server/workflows/lists/rows.h"
 
 namespace metalog::http {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "common/security/function_keys.h"
-#include "server/workflows/context.h"
+#include "server/workflows/base/context.h"
 
 namespace metalog::http {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "server/http/route.h"
-#include "server/workflows/log.h"
+#include "server/workflows/base/log.h"
 
 namespace metalog::http {
 

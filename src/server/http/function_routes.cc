@@ -4,7 +4,7 @@
 #include "common/wire/record.h"
 #include "server/http/dating.h"
 #include "server/http/function_url.h"
-#include "server/workflows/registry.h"
+#include "server/workflows/roster/registry.h"
 
 namespace metalog::http {
 namespace {

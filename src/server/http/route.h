@@ -7,7 +7,7 @@
 #include "server/http/query.h"
 #include "server/http/server.h"
 #include "server/http/sessions.h"
-#include "server/workflows/call_date.h"
+#include "server/workflows/base/call_date.h"
 
 namespace metalog::http {
 

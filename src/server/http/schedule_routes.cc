@@ -5,8 +5,8 @@
 #include "client/json/answers.h"
 #include "server/http/dating.h"
 #include "server/http/workflow_finder.h"
-#include "server/workflows/fan_out.h"
-#include "server/workflows/schedule_watch.h"
+#include "server/workflows/base/fan_out.h"
+#include "server/workflows/schedules/schedule_watch.h"
 
 namespace metalog::http {
 namespace {

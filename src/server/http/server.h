@@ -13,7 +13,7 @@
 #include "server/runtime/health.h"
 #include "server/runtime/passed_call.h"
 #include "server/runtime/system.h"
-#include "server/workflows/roster.h"
+#include "server/workflows/roster/roster.h"
 
 namespace metalog::http {
 

@@ -1,7 +1,7 @@
 #include "server/http/workflow_finder.h"
 
 #include "common/security/token.h"
-#include "server/workflows/roster.h"
+#include "server/workflows/roster/roster.h"
 
 namespace metalog::http {
 namespace {

@@ -5,7 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "server/http/route.h"
-#include "server/workflows/catalog.h"
+#include "server/workflows/lists/catalog.h"
 
 namespace metalog::http {
 

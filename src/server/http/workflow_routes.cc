@@ -3,10 +3,10 @@
 #include "common/base/json_view.h"
 #include "server/http/bulk_cursor.h"
 #include "server/http/workflow_finder.h"
-#include "server/workflows/requests.h"
-#include "server/workflows/restart.h"
-#include "server/workflows/rows.h"
-#include "server/workflows/standing.h"
+#include "server/workflows/history/requests.h"
+#include "server/workflows/history/restart.h"
+#include "server/workflows/history/standing.h"
+#include "server/workflows/lists/rows.h"
 
 namespace metalog::http {
 namespace {

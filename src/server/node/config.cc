@@ -10,7 +10,7 @@
 #include "server/http/function_url.h"
 #include "server/node/local_path.h"
 #include "server/node/spelling.h"
-#include "server/sequencer/placement.h"
+#include "server/sequencer/placement/placement.h"
 
 namespace metalog {
 namespace {

@@ -10,10 +10,10 @@
 #include "server/node/quantity.h"
 #include "server/runtime/dialer.h"
 #include "server/runtime/endpoint.h"
-#include "server/sequencer/member_check.h"
+#include "server/sequencer/admin/member_check.h"
 #include "server/sequencer/sequencer.h"
 #include "server/storage/storage.h"
-#include "server/workflows/context.h"
+#include "server/workflows/base/context.h"
 
 namespace metalog {
 

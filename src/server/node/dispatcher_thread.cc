@@ -11,10 +11,10 @@
 #include "server/http/caller.h"
 #include "server/runtime/logging.h"
 #include "server/runtime/system.h"
-#include "server/workflows/dispatcher.h"
-#include "server/workflows/registry.h"
-#include "server/workflows/retirement.h"
-#include "server/workflows/schedule_watch.h"
+#include "server/workflows/calls/dispatcher.h"
+#include "server/workflows/roster/registry.h"
+#include "server/workflows/roster/retirement.h"
+#include "server/workflows/schedules/schedule_watch.h"
 
 namespace metalog {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/actor/actor.h"
 #include "common/security/security.h"
-#include "server/workflows/context.h"
+#include "server/workflows/base/context.h"
 
 namespace metalog {
 

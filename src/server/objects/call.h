@@ -3,7 +3,7 @@
 
 #include "metalog/session.h"
 #include "server/objects/timers.h"
-#include "server/workflows/call_date.h"
+#include "server/workflows/base/call_date.h"
 
 namespace metalog::objects {
 

@@ -9,7 +9,7 @@
 #include "server/objects/notary.h"
 #include "server/objects/task.h"
 #include "server/objects/turnstiles.h"
-#include "server/workflows/log.h"
+#include "server/workflows/base/log.h"
 
 namespace metalog::objects {
 

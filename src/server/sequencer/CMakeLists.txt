@@ -1,1 +1,1 @@
-metalog_library(sequencer metalog_ordering FOLDERS raft)
+metalog_library(sequencer metalog_ordering FOLDERS admin health lifetime placement raft)

@@ -2,13 +2,13 @@
 // its log, uncommitted entries included, and from reports that it has received itself.
 #pragma once
 
-#include "server/sequencer/admin.h"
-#include "server/sequencer/declarations.h"
-#include "server/sequencer/outage.h"
-#include "server/sequencer/readings.h"
-#include "server/sequencer/refiller.h"
-#include "server/sequencer/seekers.h"
-#include "server/sequencer/trimmer.h"
+#include "server/sequencer/admin/admin.h"
+#include "server/sequencer/admin/declarations.h"
+#include "server/sequencer/health/outage.h"
+#include "server/sequencer/health/seekers.h"
+#include "server/sequencer/lifetime/trimmer.h"
+#include "server/sequencer/placement/readings.h"
+#include "server/sequencer/placement/refiller.h"
 
 namespace metalog {
 

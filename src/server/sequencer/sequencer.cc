@@ -6,11 +6,11 @@
 #include "server/ordering/carrier.h"
 #include "server/ordering/connectivity.h"
 #include "server/ordering/publisher.h"
+#include "server/sequencer/admin/status.h"
+#include "server/sequencer/health/leader_watch.h"
+#include "server/sequencer/health/presence.h"
+#include "server/sequencer/health/sightings.h"
 #include "server/sequencer/leader.h"
-#include "server/sequencer/leader_watch.h"
-#include "server/sequencer/presence.h"
-#include "server/sequencer/sightings.h"
-#include "server/sequencer/status.h"
 #include "server/sequencer/whole_fences.h"
 
 namespace metalog {

@@ -5,4 +5,5 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND CMAKE_CXX_COMPILER_ID STREQUAL GNU
 endif()
 add_subdirectory(index)
 add_subdirectory(log)
-metalog_library(storage metalog_index metalog_log metalog_routing FOLDERS catch_up erase holds links reads replica trim)
+metalog_library(storage metalog_index metalog_log metalog_routing
+  FOLDERS catch_up custody erase holds links reads replica trim)

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "server/storage/anchor.h"
+#include "server/storage/custody/anchor.h"
 #include "server/storage/replica/replica.h"
 #include "server/storage/trim/ballast.h"
 

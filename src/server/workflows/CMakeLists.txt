@@ -1,4 +1,4 @@
 find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
-metalog_library(workflows metalog_actor metalog_json)
+metalog_library(workflows metalog_actor metalog_json FOLDERS base calls history limits lists roster schedules tables)
 target_link_libraries(metalog_workflows PRIVATE absl::time OpenSSL::Crypto)

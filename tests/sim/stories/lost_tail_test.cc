@@ -1,6 +1,6 @@
 // A loss among a log's newest writes looks like a torn write. A loop writes nothing until it knows that no
 // ordered entry depends on what it would overwrite.
-#include "server/storage/permit.h"
+#include "server/storage/custody/permit.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "common/base/backoff.h"
-#include "server/sequencer/object_terms.h"
+#include "server/sequencer/lifetime/object_terms.h"
 #include "server/sequencer/raft/raft.h"
 
 namespace metalog::raft {

@@ -2,7 +2,7 @@
 // for. Whatever is written after the loop has learned of an erasure is redacted already.
 #pragma once
 
-#include "server/storage/anchor.h"
+#include "server/storage/custody/anchor.h"
 #include "server/storage/replica/context.h"
 
 namespace metalog::storage {

@@ -1,13 +1,0 @@
-# A signal handler's exception was swallowed, and could hang a call
-
-**Found by.** a model testing the clients.
-
-**How it showed.** About a quarter of the `TimeoutError`s that an alarm's handler raised never reached the caller. Within 135 alarms, one left `tail()` running for good.
-
-**Cause.** The SDK took the exception for a broken connection, and went on with a session that had been interrupted anywhere. An operation that had left its connection's table and had no result yet was then in no place where a deadline would find it.
-
-**Fix.** That of [the garbled append](python-signal-corrupts-data.md).
-
-**Cost.** See there.
-
-**Test.** `tests/sdk/test_interruptions.py`.

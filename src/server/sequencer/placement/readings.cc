@@ -1,0 +1,51 @@
+#include "server/sequencer/placement/readings.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+namespace metalog {
+namespace {
+
+constexpr Duration kAnswersLife = 1s;
+
+}  // namespace
+
+bool Readings::require(ShardId shard, const std::vector<Address>& staying) {
+  const auto has_read = [&](Address replica) { return reading_of(shard, replica) == wire::Reading::kDone; };
+  if (std::ranges::any_of(staying, has_read)) return true;
+  // The newest copy shares the fewest blocks with other shards, so the others are spared while it is read.
+  for (const Address replica : boost::adaptors::reverse(staying)) {
+    ask(shard, replica);
+    if (reading_of(shard, replica) == wire::Reading::kGoesOn) break;
+  }
+  return false;
+}
+
+void Readings::on_answer(const wire::TellReading& answer) {
+  if (answer.shard < tip_.shard_count() && tip_.shard(answer.shard).has_replica(answer.reader))
+    heard_[{answer.shard, answer.reader}] = {answer, clock_.now()};
+}
+
+// It changes whenever the replicas do, and is the same for every leader.
+uint64_t Readings::check_of(ShardId shard) const {
+  const ShardState& state = tip_.shard(shard);
+  return hash64(encoded(state.replicas), state.last_removal.value);
+}
+
+wire::Reading Readings::reading_of(ShardId shard, Address replica) const {
+  const auto found = heard_.find({shard, replica});
+  if (found == heard_.end()) return wire::Reading::kStuck;
+  const auto& [answer, at] = found->second;
+  const bool counts = answer.check == check_of(shard) && answer.boot == tip_.boot_of(replica) &&
+                      clock_.now() - at < kAnswersLife;
+  return counts ? answer.reading : wire::Reading::kStuck;
+}
+
+// In a large cluster only relays talk to the leader.
+void Readings::ask(ShardId shard, Address replica) {
+  const LoopProgress& loop = progress_.loop(replica);
+  const bool is_relayed = loop.relay != Address() && loop.relayed_at == loop.heard;
+  env_.send(is_relayed ? loop.relay : replica,
+            wire::AskReading{shard, tip_.incarnations().current_in_short(), check_of(shard), replica});
+}
+
+}  // namespace metalog

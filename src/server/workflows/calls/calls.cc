@@ -1,0 +1,432 @@
+#include "server/workflows/calls/calls.h"
+
+#include "common/base/json_view.h"
+#include "server/workflows/history/notes.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+// A run goes by its own wall clock, and suspends again if that is behind. This bounds how often it is called.
+constexpr Duration kWallTimerPeriod = 1s;
+// A run answers right after its last append. If that answer hasn't come by now, it is lost.
+constexpr Duration kAnswerGrace = 1s;
+// A gate that has room gives a permit sooner than this.
+constexpr Duration kLongestAsking = 250ms;
+constexpr Duration kTimeBeforeLingering = 5s;
+// Beside a suspect that blocks the process, a long step only times out. So each so many calls of it stay
+// alone.
+constexpr uint32_t kCallsForOneAlone = 4;
+// A limit that was set just before the workflow began may take a moment to be read.
+constexpr Duration kTimeToSetALimit = 10s;
+constexpr Duration kOrphanPeriod = 100ms;
+// A million timers may be due together, and notes and answers must be served meanwhile.
+constexpr size_t kTimersInATurn = 256;
+
+}  // namespace
+
+Calls::Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach,
+             Errands& errands, std::function<void(const std::string& name, Pool&)> on_new_pool)
+    : context_(context),
+      partitions_(partitions),
+      pools_(pools),
+      reach_(reach),
+      errands_(errands),
+      limits_(context, partitions, pools,
+              {.has_function = [this](Bytes id) { return route_for(id) != nullptr; },
+               .on_admitted =
+                   [this](Limits::Waiter it) {
+                     stop_asking(it);
+                     enqueue(*partitions_[it.shard], it.handle, Queue::kAdmitted);
+                   },
+               .on_new_pool = std::move(on_new_pool)}) {}
+
+void Calls::set_functions(const std::vector<Function>& functions) {
+  bool has_other_prefixes = false;
+  for (const Function& function : functions) {
+    const auto found = routes_.find(function.prefix);
+    if (found == routes_.end()) {
+      routes_.emplace(function.prefix, Route{std::make_shared<Function>(function),
+                                             Lane(function, context_.options.name, pools_)});
+    } else if (Route& route = found->second; *route.function != function) {
+      has_other_prefixes |= route.function->is_paused != function.is_paused;
+      route.function = std::make_shared<Function>(function);
+      route.lane.set_concurrency(function.concurrency);
+    }
+  }
+  set_seats(seats_);
+  for (auto& [prefix, route] : routes_) {
+    const bool is_in_force = std::ranges::count(functions, prefix, &Function::prefix) > 0;
+    has_other_prefixes |= std::exchange(route.is_in_force, is_in_force) != is_in_force;
+  }
+  if (has_other_prefixes) route_again();
+  drop_unused_routes();
+}
+
+void Calls::drop_unused_routes() {
+  context_.longest_timeout = {};
+  for (auto each = routes_.begin(); each != routes_.end();) {
+    Route& route = each->second;
+    if (route.is_in_force || route.lane.busy() > 0) {
+      context_.longest_timeout = std::max(context_.longest_timeout, route.function->timeout);
+      ++each;
+    } else {
+      Lane::remove_pools(each->first, pools_);
+      context_.caller.forget(each->first);
+      each = routes_.erase(each);
+    }
+  }
+}
+
+void Calls::set_limits(const std::vector<Limit>& limits) {
+  limits_.set(limits);
+  route_again();
+}
+
+// Queued workflows may have another function now, and those that had none may have one.
+void Calls::route_again() {
+  for (auto& each : routes_) {
+    each.second.lane.erase_if([&](const Lane::Queued& queued) {
+      Table& table = partitions_[queued.shard]->table();
+      const Workflow& workflow = table.at(queued.handle);
+      if (workflow.activity != Activity::kQueued) return true;
+      if (route_for(workflow.id()) == &each.second) return false;
+      table.set_activity(queued.handle, Activity::kIdle);
+      return true;
+    });
+  }
+  for (const auto& partition : partitions_) {
+    if (!partition || !partition->is_ready()) continue;
+    Table& table = partition->table();
+    table.for_each([&](Table::Handle handle) {
+      if (table.at(handle).activity != Activity::kIdle) return;
+      table.restore_timer(handle);
+      on_change(*partition, handle);
+    });
+  }
+}
+
+void Calls::set_seats(size_t seats) {
+  seats_ = seats;
+  for (auto& [prefix, route] : routes_) route.lane.set_seats(seats);
+}
+
+Calls::Route* Calls::route_for(Bytes id) { return const_cast<Route*>(std::as_const(*this).route_for(id)); }
+
+// Of an ID's prefixes, the longest sorts last.
+const Calls::Route* Calls::route_for(Bytes id) const {
+  const auto longest = std::find_if(routes_.rbegin(), routes_.rend(), [&](const auto& it) {
+    return it.second.is_in_force && id.starts_with(it.first);
+  });
+  return longest == routes_.rend() || longest->second.function->is_paused ? nullptr : &longest->second;
+}
+
+std::shared_ptr<const Function> Calls::function_of(Bytes id) const {
+  const Route* route = route_for(id);
+  return route != nullptr ? route->function : nullptr;
+}
+
+Duration Calls::timeout_of(Bytes id) const {
+  const Route* route = route_for(id);
+  return route != nullptr ? route->function->timeout : context_.longest_timeout;
+}
+
+void Calls::on_change(Partition& partition, Table::Handle handle, const client::Record& note) {
+  Table& table = partition.table();
+  const Workflow& workflow = table.at(handle);
+  if (note.id.starts_with(kSuspendPrefix) && table.limit_wait(handle) != nullptr) {
+    if (Route* route = route_for(workflow.id())) route->late_starts.on_suspension(note.data, context_.now());
+  }
+  // A run suspends only on top of its history's last record, so it has seen every note before that one. But
+  // it may be the run of a call that was given up. A further call now would keep two runs going for good.
+  if (workflow.phase == Phase::kWaiting) {
+    const bool is_open = workflow.activity == Activity::kCalled || workflow.activity == Activity::kSuspended;
+    table.set_activity(handle, is_open ? Activity::kSuspended : Activity::kIdle);
+  }
+  if (workflow.activity == Activity::kSuspended) note_end_of_run(table, handle, note);
+  if (workflow.phase == Phase::kWaiting && table.limit_wait(handle) != nullptr)
+    enqueue_if_admitted(partition, handle);
+  if (workflow.phase == Phase::kRunning) {
+    // An import may signal each workflow that it starts.
+    const bool waits_to_start = workflow.is_new && note.id != kCancelId;
+    enqueue(partition, handle,
+            note.id.starts_with(kRetryPrefix) ? Queue::kAsked
+            : waits_to_start                  ? Queue::kStarts
+                                              : Queue::kWoken);
+  }
+  first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
+}
+
+void Calls::enqueue_if_admitted(Partition& partition, Table::Handle handle) {
+  const Limits::Waiter waiter{partition.shard(), handle};
+  if (!limits_.is_limited(waiter)) return warn_if_limit_stays_unset(waiter);
+  if (limits_.admit(waiter)) enqueue(partition, handle, Queue::kAdmitted);
+}
+
+// Its name may be misspelt, so its step waits until a limit has that name.
+void Calls::warn_if_limit_stays_unset(Limits::Waiter waiter) {
+  if (context_.now() < warn_of_limits_at_) return;
+  warn_of_limits_at_ = context_.now() + kTimeToSetALimit;
+  context_.after(kTimeToSetALimit, [this, waiter] {
+    const Partition* partition = partitions_[waiter.shard].get();
+    if (partition == nullptr || partition->table().limit_wait(waiter.handle) == nullptr) return;
+    if (limits_.is_limited(waiter)) return;
+    context_.report(Severity::kWarning,
+                    text("the workflow ", partition->table().at(waiter.handle).id(),
+                         " waits for a limit that isn't set. `metalog workflows show` has its name"));
+  });
+}
+
+// A suspension names its call. Those of earlier releases' SDKs don't, but then an operator's word will do.
+void Calls::note_end_of_run(Table& table, Table::Handle handle, const client::Record& note) {
+  const Workflow& workflow = table.at(handle);
+  Route* route = route_for(workflow.id());
+  if (route == nullptr) return;
+  auto& calls = route->open;
+  const auto is_current = [&](const auto& it) {
+    return it.second.target.call == workflow.call && it.second.target.id == workflow.id();
+  };
+  auto open = calls.end();
+  if (note.id.starts_with(kSuspendPrefix)) open = calls.find(json::View::of(note.data)["call"].count());
+  if (note.id.starts_with(kRetryPrefix)) open = std::ranges::find_if(calls, is_current);
+  if (open == calls.end() || !is_current(*open)) return;
+  open->second.over_since = std::min(open->second.over_since, context_.now());
+  if (!open->second.permit) return;
+  // Its answer may wait for a dropped step, and the workflow must not.
+  table.set_activity(handle, Activity::kIdle);
+  table.restore_timer(handle);
+}
+
+void Calls::close_finished_calls() {
+  const Time now = context_.now();
+  close_at_ = now + kAnswerGrace / 4;
+  drop_unused_routes();
+  for (auto& [prefix, route] : routes_) {
+    std::vector<uint64_t> finished;
+    std::vector<uint64_t> astray;
+    const bool has_runner = errands_.runner_for(prefix, 0).has_value();
+    for (auto& [number, open] : route.open) {
+      const Partition* partition = partitions_[open.target.shard].get();
+      const bool has_ended =
+          partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
+      if (has_ended) open.over_since = std::min(open.over_since, now);
+      if (!open.is_lingering && now >= open.lingers_from) open.is_lingering = route.lane.begin_lingering(now);
+      if (open.doubtful) continue;
+      if (open.runner ? !errands_.await(*open.runner) : has_runner) {
+        astray.push_back(number);
+      } else if (!open.permit && open.over_since <= now - kAnswerGrace) {
+        finished.push_back(number);
+      }
+    }
+    for (const uint64_t number : finished) time_out(route, number);
+    for (const uint64_t number : astray) {
+      hang_up(route.open.at(number), number);
+      on_reply(route, number,
+               {.error = "the engine that made the call is gone, or cut off from the function",
+                .source = Answer::Source::kBreak});
+    }
+  }
+}
+
+// A note ends a failing workflow's backoff, but only an operator takes it out of the queue of retries.
+void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
+  Table& table = partition.table();
+  Workflow& workflow = table.at(handle);
+  if (is_schedule(workflow.id())) return scheduler_.wake(workflow.id());
+  const bool is_suspect = cause == Queue::kAdmitted && has_suspects(workflow.queue);
+  const Queue queue = is_suspect                                        ? workflow.queue
+                      : workflow.failures > 0 && cause != Queue::kAsked ? Queue::kRetries
+                                                                        : cause;
+  const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
+                        workflow.queue != Queue::kAsked && (queue == Queue::kAsked || queue == Queue::kWoken);
+  Route* route = route_for(workflow.id());
+  if (route == nullptr) return void(++unrouted_);
+  Lane& lane = route->lane;
+  if (queue == Queue::kAsked) lane.throttle.end_pause();
+  if (workflow.activity != Activity::kIdle && !moves_up) return;
+  table.set_activity(handle, Activity::kQueued);
+  workflow.queue = queue;
+  if (cause == Queue::kAdmitted && queue != cause) return lane.push_ahead({partition.shard(), queue, handle});
+  lane.push(table.fair_key(handle), {partition.shard(), queue, handle});
+}
+
+void Calls::forget(ShardId shard) {
+  for (auto& [prefix, route] : routes_)
+    route.lane.erase_if([&](const Lane::Queued& queued) { return queued.shard == shard; });
+}
+
+void Calls::bequeath(const std::function<void(bool is_listed)>& done) {
+  std::vector<Orphan> calls;
+  for (const auto& [deadline, route] : deadlines_) {
+    const auto& [at, number] = deadline;
+    const Open& open = route->open.at(number);
+    if (!open.permit) continue;
+    calls.push_back({open.target.id, open.position, open.permit->gate_key(), open.permit->places(),
+                     context_.log_time_ms() + (at - context_.now()) / 1ms});
+  }
+  limits_.orphans().bequeath(calls, done);
+}
+
+Time Calls::poll(bool may_call) {
+  const Time now = context_.now();
+  while (!deadlines_.empty() && deadlines_.begin()->first.first <= now)
+    time_out(*deadlines_.begin()->second, deadlines_.begin()->first.second);
+  if (now >= close_at_) close_finished_calls();
+  if (first_due_ms_ < context_.log_time_ms()) fire_timers();
+  if (now >= wall_timers_at_) fire_wall_timers();
+  Time next = std::min(wall_timers_at_, limits_.poll());
+  for (auto& [prefix, route] : routes_) {
+    route.lane.report_demand(now);
+    while (const auto queued = may_call ? route.lane.take(now) : std::nullopt) start(route, *queued);
+    route.lane.report_demand(now);
+    next = std::min(next, route.lane.throttle.next_change(now));
+  }
+  if (!deadlines_.empty()) next = std::min({next, close_at_, deadlines_.begin()->first.first});
+  const uint64_t left_ms = first_due_ms_ + 1 - std::min(first_due_ms_ + 1, context_.log_time_ms());
+  return std::min(next, now + std::chrono::milliseconds(std::min<uint64_t>(left_ms, kWallTimerPeriod / 1ms)));
+}
+
+void Calls::fire_timers() {
+  const uint64_t now_ms = context_.log_time_ms();
+  first_due_ms_ = Workflow::kNoTime;
+  for (const auto& partition : partitions_) {
+    if (!partition || !partition->is_ready()) continue;
+    Table& table = partition->table();
+    for (size_t left = kTimersInATurn; left > 0 && table.first_due_ms() < now_ms; --left)
+      enqueue(*partition, table.take_first_timer(), Queue::kTimers);
+    first_due_ms_ = std::min(first_due_ms_, table.first_due_ms());
+  }
+}
+
+void Calls::fire_wall_timers() {
+  wall_timers_at_ = context_.now() + kWallTimerPeriod;
+  const uint64_t now_ms = context_.wall_clock_ms();
+  if (!context_.is_log_ahead()) return;
+  for (const auto& partition : partitions_) {
+    if (!partition || !partition->is_ready()) continue;
+    for (const auto& [handle, due_ms] : partition->table().wall_timers()) {
+      if (due_ms < now_ms) enqueue(*partition, handle, Queue::kTimers);
+    }
+  }
+}
+
+// Retries and suspects may queue for hours. Permits that waited with them would keep all other keys of their
+// limit from a turn.
+void Calls::ask_for_permit(Lane& lane, const Lane::Queued& queued) {
+  const Limits::Waiter waiter{queued.shard, queued.handle};
+  partitions_[queued.shard]->table().set_activity(queued.handle, Activity::kIdle);
+  CHECK(!limits_.admit(waiter));
+  if (!asking_.try_emplace(waiter, &lane, queued.queue).second) return;
+  lane.occupy(queued.queue);
+  context_.after(0s, [] {});  // The gate is served in the next turn.
+  context_.after(kLongestAsking, [this, waiter] { stop_asking(waiter); });
+}
+
+void Calls::stop_asking(Limits::Waiter waiter) {
+  if (const auto node = asking_.extract(waiter)) node.mapped().first->release(node.mapped().second);
+}
+
+// A second run's suspension or result would be taken for the orphan's, and free its places too early.
+void Calls::await_orphan(ShardId shard, const std::string& id) {
+  Partition* partition = partitions_[shard].get();
+  const auto handle =
+      partition != nullptr && partition->is_ready() ? partition->table().find(id) : std::nullopt;
+  if (!handle) return void(behind_orphans_.erase(id));
+  const bool has_orphan = limits_.orphans().has_run_of(id);
+  if (has_orphan) limits_.drop_permit({shard, *handle});
+  if (has_orphan || limits_.orphans().is_reading())
+    return context_.after(kOrphanPeriod, [this, shard, id] { await_orphan(shard, id); });
+  behind_orphans_.erase(id);
+  if (partition->table().at(*handle).activity != Activity::kIdle) return;
+  partition->table().restore_timer(*handle);
+  on_change(*partition, *handle);
+}
+
+void Calls::start(Route& route, const Lane::Queued& queued) {
+  Table& table = partitions_[queued.shard]->table();
+  Workflow& workflow = table.at(queued.handle);
+  if (workflow.activity != Activity::kQueued || workflow.queue != queued.queue ||
+      route_for(workflow.id()) != &route)
+    return;
+  CHECK(workflow.phase < Phase::kLost);
+  const Limits::Waiter waiter{queued.shard, queued.handle};
+  const Orphans& orphans = limits_.orphans();
+  if (orphans.has_run_of(workflow.id()) || (orphans.is_reading() && limits_.is_limited(waiter))) {
+    table.set_activity(queued.handle, Activity::kIdle);
+    const std::string id(workflow.id());
+    if (behind_orphans_.insert(id).second) await_orphan(queued.shard, id);
+    return;
+  }
+  // A revocation goes by this time. So it comes first, in case the process freezes once it has the permit.
+  const uint64_t time_ms = context_.log_time_ms();
+  std::unique_ptr<Limits::Permit> permit = limits_.take_permit(waiter);
+  // Without a note to see, a run that has no place would only suspend again, which would reset its backoff.
+  if (is_slow(queued.queue) && !permit && workflow.phase != Phase::kRunning && limits_.is_limited(waiter))
+    return ask_for_permit(route.lane, queued);
+  const uint64_t number = first_number_ + ++calls_;
+  table.set_activity(queued.handle, Activity::kCalled);
+  workflow.call = static_cast<uint16_t>(number);
+  workflow.queue = Queue::kWoken;
+  route.lane.occupy(queued.queue);
+  route.lane.note_call(queued.queue);
+  const uint32_t places = permit ? permit->places() : 0;
+  const uint64_t admitted = permit ? table.limit_wait(queued.handle)->suspension : 0;
+  const Time now = context_.now();
+  const std::optional<Correspondent> runner = errands_.runner_for(route.function->prefix, number);
+  deadlines_.emplace_hint(deadlines_.end(), Deadline{now + route.function->timeout, number}, &route);
+  route.open.emplace_hint(route.open.end(), number,
+                          Open{{queued.shard, workflow.call, std::string(workflow.id())},
+                               now,
+                               route.function->timeout,
+                               queued.queue,
+                               std::move(permit),
+                               partitions_[queued.shard]->position(),
+                               runner,
+                               time_ms,
+                               admitted});
+  if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
+    route.open.at(number).lingers_from = now + kTimeBeforeLingering;
+  // A gateway may rewrite the bodies of successes. Then only a status can say why a run doesn't get on.
+  const bool asks_for_report = !route.has_old_handler || workflow.failures % 2 == 0;
+  const Call call{number,
+                  route.function,
+                  workflow.id(),
+                  workflow.failures + 1U,
+                  time_ms,
+                  has_suspects(queued.queue),
+                  queued.queue == Queue::kSpareSuspects,
+                  places,
+                  admitted,
+                  asks_for_report};
+  const auto done = [this, &route, number](const Answer& answer) { on_reply(route, number, answer); };
+  runner ? errands_.call(*runner, call, done) : context_.caller.call(call, done);
+}
+
+std::optional<Table::Handle> Calls::find(const Target& target, Activity activity) const {
+  const Partition* partition = partitions_[target.shard].get();
+  if (partition == nullptr || !partition->is_ready()) return std::nullopt;
+  const auto handle = partition->table().find(target.id);
+  if (!handle) return std::nullopt;
+  const Workflow& workflow = partition->table().at(*handle);
+  return workflow.activity == activity && workflow.call == target.call ? handle : std::nullopt;
+}
+
+void Calls::describe(Health& health) const {
+  size_t queued = 0;
+  size_t open = 0;
+  for (const auto& [prefix, route] : routes_) {
+    queued += route.lane.backlog();
+    open += route.open.size();
+  }
+  health.counter("dispatcher_calls_total", "Calls of functions.", calls_);
+  health.counter("dispatcher_failed_calls_total", "Calls that failed or timed out.", failures_);
+  health.counter("dispatcher_refused_calls_total", "Calls that a platform or a gateway refused.", refusals_);
+  health.counter("dispatcher_unrouted_total", "Wake-ups of workflows whose ID has no function's prefix.",
+                 unrouted_);
+  health.gauge("dispatcher_calls_in_flight", "Calls that await their answer.", open);
+  health.counter("dispatcher_scheduled_starts_total", "Workflows that schedules have started.",
+                 scheduler_.starts());
+  health.gauge("dispatcher_limited_workflows", "Workflows that wait for a step's limit.", limits_.waiting());
+  health.gauge("dispatcher_backlog", "Workflows that wait for their function to have room.", queued);
+}
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,149 @@
+// Decides which workflows are called when: queues and a bound for each function, timers and retries.
+//
+// Every workflow that isn't waiting is queued, called, or has a timer. Only a note ends that: an answer never
+// does. calls_answers.cc has what follows from an answer.
+#pragma once
+
+#include "common/actor/actor.h"
+#include "server/workflows/base/late_starts.h"
+#include "server/workflows/calls/inquiry.h"
+#include "server/workflows/calls/lane.h"
+#include "server/workflows/limits/limits.h"
+#include "server/workflows/roster/errands.h"
+#include "server/workflows/tables/scheduler.h"
+
+namespace metalog::dispatcher {
+
+class Calls {
+ public:
+  Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach, Errands& errands,
+        std::function<void(const std::string& name, Pool&)> on_new_pool);
+
+  void set_functions(const std::vector<Function>& functions);
+  void set_limits(const std::vector<Limit>& limits);
+  void set_seats(size_t seats);
+  void on_change(Partition& partition, Table::Handle handle, const client::Record& note = {});
+  // Call it before the partition goes. Its calls go on, and their answers are ignored.
+  void forget(ShardId shard);
+  // The dispatchers have changed, and one may have left calls open.
+  void look_for_orphans() { limits_.orphans().read(); }
+  Limits& limits() { return limits_; }
+  // Null if it has none, or that is paused.
+  std::shared_ptr<const Function> function_of(Bytes id) const;
+  // That of the workflow's function, or else the longest.
+  Duration timeout_of(Bytes id) const;
+  bool is_own(uint64_t call) const { return call > first_number_ && call <= first_number_ + calls_; }
+  // Tells the others of the open calls that have places under a limit.
+  void bequeath(const std::function<void(bool is_listed)>& done);
+  // Starts calls only if `may_call`. Returns when to poll again.
+  Time poll(bool may_call);
+  // Whether it has work that the tables don't show.
+  const Scheduler& scheduler() const { return scheduler_; }
+  bool is_busy() const { return limits_.waiting() > 0 || scheduler_.is_busy(); }
+  void describe(Health& health) const;
+
+ private:
+  // What a call was for. It outlasts any change of the tables.
+  struct Target {
+    ShardId shard = 0;
+    uint16_t call = 0;
+    std::string id;
+  };
+
+  struct Open {
+    Target target;
+    Time began;
+    Duration timeout{};
+    Queue queue{};
+    // A step that the run has dropped may go on, so only the handler, the history or the timeout ends this.
+    std::unique_ptr<Limits::Permit> permit;
+    uint64_t position = 0;                // Its run's records lie after this.
+    std::optional<Correspondent> runner;  // If it is an errand.
+    uint64_t time_ms = 0;                 // These two are as in Call.
+    uint64_t admitted = 0;
+    Time over_since = kNever;  // The log has shown that its run is over.
+    Time lingers_from = kNever;
+    bool is_lingering = false;
+    std::optional<Answer> doubtful;  // Then no other answer will come.
+    std::unique_ptr<Inquiry> inquiry;
+  };
+
+  // One prefix's. It outlasts its function for as long as that has calls.
+  struct Route {
+    std::shared_ptr<const Function> function;
+    Lane lane;
+    std::map<uint64_t, Open> open;  // By number, and so oldest first.
+    LateStarts late_starts;
+    Time quiet_until{};
+    Time repeats_at{};  // The calls that were repeated for other code have used up the time until then.
+    bool is_in_force = false;
+    bool has_old_handler = false;  // Its last success had no mark, so its errors may lack one too.
+  };
+
+  // A call's deadline and number.
+  using Deadline = std::pair<Time, uint64_t>;
+
+  // Null if it has none, or that is paused.
+  Route* route_for(Bytes id);
+  const Route* route_for(Bytes id) const;
+  void drop_unused_routes();
+  void route_again();
+  void enqueue(Partition& partition, Table::Handle handle, Queue cause);
+  void enqueue_if_admitted(Partition& partition, Table::Handle handle);
+  void warn_if_limit_stays_unset(Limits::Waiter waiter);
+  void note_end_of_run(Table& table, Table::Handle handle, const client::Record& note);
+  void close_finished_calls();
+  void fire_timers();
+  void fire_wall_timers();
+  void start(Route& route, const Lane::Queued& queued);
+  void await_orphan(ShardId shard, const std::string& id);
+  void ask_for_permit(Lane& lane, const Lane::Queued& queued);
+  void stop_asking(Limits::Waiter waiter);
+  void time_out(Route& route, uint64_t number);
+  void hang_up(Open& open, uint64_t number);
+  void on_reply(Route& route, uint64_t number, const Answer& answer);
+  void on_finding(Route& route, uint64_t number, Inquiry::Finding finding);
+  // Closes the call. `may_be_overload` says that something else than the handler has given that error, and
+  // that no run has begun.
+  void on_answer(Route& route, uint64_t number, const Answer& answer, bool may_be_overload = false);
+  void on_failure(Route& route, uint64_t number, const Open& open, const Answer& answer, bool is_recorded);
+  void end_suspended_call(const Target& target);
+  // Whether the workflow is to be called again without that counting as its failure.
+  bool excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow);
+  bool repeats_for_other_code(Route& route);
+  // Whether the error needn't be recorded yet.
+  bool takes_for_overload(Route& route, const Open& open, const Workflow* workflow);
+  void requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer);
+  // The workflow, if it is in that state of this call.
+  std::optional<Table::Handle> find(const Target& target, Activity activity) const;
+  // For an answer that no note bears out.
+  void check_history(const Target& target, Answer::Kind answer);
+  // Sets the workflow's backoff. Returns its count of failures if this one is to be recorded.
+  std::optional<uint16_t> count_failure(const Target& target, const Answer& answer, bool may_record);
+
+  Context& context_;
+  const Partitions& partitions_;
+  Pools& pools_;
+  FunctionReach& reach_;
+  Errands& errands_;
+  Limits limits_;
+  Scheduler scheduler_{context_};
+  std::map<std::string, Route> routes_;   // By prefix.
+  std::map<Deadline, Route*> deadlines_;  // Of the open calls.
+  std::map<Limits::Waiter, std::pair<Lane*, Queue>>
+      asking_;                            // Each keeps a place while it asks for a permit.
+  std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.
+  size_t seats_ = 1;
+  uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
+  Time wall_timers_at_{};
+  Time close_at_{};
+  Time warn_of_limits_at_{};
+  // Other dispatchers' calls have other numbers, and JavaScript's numbers are exact below 2^53.
+  const uint64_t first_number_ = context_.random.next() >> 12;
+  uint64_t calls_ = 0;
+  uint64_t failures_ = 0;
+  uint64_t refusals_ = 0;
+  uint64_t unrouted_ = 0;
+};
+
+}  // namespace metalog::dispatcher

@@ -1,0 +1,113 @@
+#include "server/workflows/calls/lane.h"
+
+#include <numeric>
+
+namespace metalog::dispatcher {
+namespace {
+
+// Later suspects have another cause.
+constexpr Duration kGroupMemory = 1s;
+constexpr Duration kCrashMemory = 1h;
+// A function's prefix follows these in the names of its pools.
+constexpr Bytes kPlaces = "calls/";
+constexpr Bytes kSuspectsPlace = "alone/";
+constexpr Bytes kLingerersMark = "lingering/";
+
+}  // namespace
+
+Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
+    : throttle(function.concurrency),
+      concurrency_(function.concurrency),
+      places_(pools.try_emplace(text(kPlaces, function.prefix), own_name, concurrency_).first->second),
+      suspects_place_(pools.try_emplace(text(kSuspectsPlace, function.prefix), own_name, 1).first->second),
+      lingerers_mark_(
+          pools.try_emplace(text(kLingerersMark, function.prefix), own_name, 1, Pool::Idle::kFreed)
+              .first->second) {}
+
+void Lane::remove_pools(const std::string& prefix, Pools& pools) {
+  for (const Bytes kind : {kPlaces, kSuspectsPlace, kLingerersMark}) pools.erase(text(kind, prefix));
+}
+
+void Lane::set_concurrency(size_t concurrency) {
+  concurrency_ = concurrency;
+  places_.set_limit(concurrency);
+  throttle = Throttle(concurrency);
+}
+
+void Lane::erase_if(const std::function<bool(const Queued&)>& test) {
+  for (FairQueue<Queued>& queue : queues_) queue.erase_if(test);
+}
+
+size_t Lane::backlog() const {
+  size_t sum = 0;
+  for (const FairQueue<Queued>& queue : queues_) sum += queue.size();
+  return sum;
+}
+
+uint32_t Lane::busy() const { return std::reduce(busy_.begin(), busy_.end()); }
+
+size_t Lane::ready(Queue queue) const {
+  const auto up_to = [&](size_t most) {
+    return std::min(queued(queue), most - std::min<size_t>(most, busy(queue)));
+  };
+  // Retries may hang until their timeout, so they leave a quarter of the places to workflows that are well.
+  if (queue == Queue::kRetries) return up_to(std::max<size_t>(concurrency_ * 3 / 4 / seats_, 1));
+  if (!has_suspects(queue)) return queued(queue);
+  // A whole group takes the one place.
+  if (suspects_place_.room() == 0 || busy(Queue::kSuspects) > 0) return 0;
+  if (queue == Queue::kSpareSuspects)
+    return std::min(up_to(group_size_ + lingering_), queued(Queue::kSuspects) > 0 ? group_turns_ : SIZE_MAX);
+  const bool is_groups_turn =
+      busy(Queue::kSpareSuspects) > 0 || (queued(Queue::kSpareSuspects) > 0 && group_turns_ > 0);
+  return is_groups_turn || lingerers_mark_.may_be_used_elsewhere() ? 0 : up_to(1);
+}
+
+void Lane::note_call(Queue queue) {
+  if (queue == Queue::kSuspects) group_turns_ = group_size_;
+  if (queue == Queue::kSpareSuspects && group_turns_ > 0) --group_turns_;
+}
+
+void Lane::note_answer(Queue queue, const Answer& answer) {
+  if (queue != Queue::kSpareSuspects) return;
+  if (answer.may_be_a_crash()) {
+    group_size_ = 1;
+  } else if (answer.kind == Answer::Kind::kDone || !answer.step.empty()) {
+    group_size_ = std::min(group_size_ + 1, concurrency_);
+  }
+}
+
+// They may hang until their timeout, so they get only an eighth of the places.
+bool Lane::begin_lingering(Time now) {
+  if (now < linger_from_ ||
+      lingering_ >= std::max<size_t>(concurrency_ / 8 / seats_, concurrency_ >= 8 ? 1 : 0))
+    return false;
+  ++lingering_;
+  return true;
+}
+
+void Lane::end_lingering(Time now, bool has_crashed) {
+  CHECK(lingering_-- > 0);
+  if (has_crashed) linger_from_ = now + kCrashMemory;
+}
+
+std::optional<Lane::Queued> Lane::take(Time now) {
+  if (busy() >= std::min<size_t>(places_.room(), throttle.window(now))) return std::nullopt;
+  for (size_t left = kQueues; left > 0; --left) {
+    const auto queue = static_cast<Queue>(turn_++ % kQueues);
+    if (ready(queue) > 0) return line(queue).take();
+  }
+  return std::nullopt;
+}
+
+void Lane::report_demand(Time now) {
+  const uint32_t taken = std::min(busy(Queue::kSuspects) + busy(Queue::kSpareSuspects) - lingering_, 1U);
+  lingerers_mark_.set_demand(std::min(lingering_, 1U), lingering_, now);
+  suspects_place_.set_demand(taken, taken + queued(Queue::kSuspects) + queued(Queue::kSpareSuspects), now);
+  if (busy(Queue::kSpareSuspects) + queued(Queue::kSpareSuspects) > 0) group_at_ = now;
+  if (now > group_at_ + kGroupMemory) group_size_ = 1;
+  size_t demand = busy();
+  for (size_t queue = 0; queue < kQueues; ++queue) demand += ready(static_cast<Queue>(queue));
+  places_.set_demand(busy(), std::max<size_t>(busy(), std::min(demand, throttle.window(now))), now);
+}
+
+}  // namespace metalog::dispatcher

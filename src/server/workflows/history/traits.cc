@@ -1,0 +1,76 @@
+#include "server/workflows/history/traits.h"
+
+#include "client/json/answers.h"
+#include "common/base/json_view.h"
+#include "common/base/text.h"
+
+namespace metalog::dispatcher {
+namespace {
+
+constexpr size_t kMostTextBytes = 255;
+
+uint32_t nonzero_hash(const TagHasher& hasher, Bytes content) {
+  return std::max(static_cast<uint32_t>(hasher(content).high), 1U);
+}
+
+}  // namespace
+
+Traits Traits::parse(Bytes data) {
+  Traits traits;
+  json::View::of(data).for_each_member([&](const json::View& field, const json::View& content) {
+    if (field.spelling() == R"("fair_key")") std::ignore = traits.set_fair_key(content.text());
+    if (field.spelling() != R"("labels")") return;
+    content.for_each_member([&](const json::View& name, const json::View& value) {
+      std::ignore = traits.add_label(name.text() + '=' + value.text());
+    });
+  });
+  return traits;
+}
+
+std::optional<std::string> Traits::add_label(Bytes assignment) {
+  const size_t equals = assignment.find('=');
+  if (equals == 0 || equals == Bytes::npos) return "a label must be NAME=VALUE";
+  if (assignment.size() > kMostTextBytes || !is_utf8(assignment))
+    return text("a label, as NAME=VALUE, must be at most ", kMostTextBytes, " bytes of UTF-8");
+  if (labels.size() == kMostLabels) return text("a workflow has at most ", kMostLabels, " labels");
+  if (labels.emplace(assignment.substr(0, equals), assignment.substr(equals + 1)).second) return std::nullopt;
+  return "two labels have the same name";
+}
+
+std::optional<std::string> Traits::set_fair_key(Bytes key) {
+  if (key.size() > kMostTextBytes || !is_utf8(key))
+    return text("a fair key must be at most ", kMostTextBytes, " bytes of UTF-8");
+  fair_key = key;
+  return std::nullopt;
+}
+
+std::string Traits::fields() const {
+  return (fair_key.empty() ? "" : R"(,"fair_key":)" + json::quoted(fair_key)) +
+         (labels.empty() ? "" : R"(,"labels":)" + json_of(labels));
+}
+
+void Traits::store(Table& table, Table::Handle handle) const {
+  table.set_fair_key(handle, fair_key.empty() ? 0 : nonzero_hash(table.hasher(), fair_key));
+  table.set_labels(handle, hashes_of(labels, table.hasher()));
+}
+
+std::string json_of(const Labels& labels) {
+  std::string members;
+  for (const auto& [name, value] : labels)
+    members += text(members.empty() ? "" : ",", json::quoted(name), ':', json::quoted(value));
+  return '{' + members + '}';
+}
+
+LabelHashes hashes_of(const Labels& labels, const TagHasher& hasher) {
+  LabelHashes hashes{};
+  size_t count = 0;
+  for (const auto& [name, value] : labels) hashes.at(count++) = nonzero_hash(hasher, text(name, '=', value));
+  return hashes;
+}
+
+bool has_all(const LabelHashes& hashes, const LabelHashes& wanted) {
+  return std::ranges::all_of(
+      wanted, [&](uint32_t hash) { return hash == 0 || std::ranges::find(hashes, hash) != hashes.end(); });
+}
+
+}  // namespace metalog::dispatcher

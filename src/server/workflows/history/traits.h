@@ -1,0 +1,33 @@
+// What a workflow is given at its start, beside its input: a key by which it takes turns with others, and
+// labels by which it is found. Its start note, its input and its checkpoints all have them.
+#pragma once
+
+#include <map>
+
+#include "server/workflows/history/table.h"
+
+namespace metalog::dispatcher {
+
+using Labels = std::map<std::string, std::string>;
+
+struct Traits {
+  // From a record's data. It ignores what is past the limits.
+  static Traits parse(Bytes data);
+
+  // Takes NAME=VALUE. These two say what is wrong, if anything is.
+  [[nodiscard]] std::optional<std::string> add_label(Bytes assignment);
+  [[nodiscard]] std::optional<std::string> set_fair_key(Bytes key);
+
+  // Further members of a JSON object.
+  std::string fields() const;
+  void store(Table& table, Table::Handle handle) const;
+
+  std::string fair_key;
+  Labels labels;
+};
+
+std::string json_of(const Labels& labels);
+LabelHashes hashes_of(const Labels& labels, const TagHasher& hasher);
+bool has_all(const LabelHashes& hashes, const LabelHashes& wanted);
+
+}  // namespace metalog::dispatcher

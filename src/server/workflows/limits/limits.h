@@ -1,0 +1,144 @@
+// Admits the workflows whose next step has a limit. Each name under a limit has a *gate*, at which they wait.
+// A gate gets places from a pool that all dispatchers share, and its starts from a pace.
+#pragma once
+
+#include <set>
+
+#include "server/workflows/base/fair_queue.h"
+#include "server/workflows/limits/orphans.h"
+#include "server/workflows/limits/pace.h"
+#include "server/workflows/roster/pool.h"
+#include "server/workflows/tables/partition.h"
+
+namespace metalog::dispatcher {
+
+class Limits {
+  struct Gate;
+
+ public:
+  struct Waiter {
+    auto operator<=>(const Waiter&) const = default;
+
+    ShardId shard = 0;
+    Table::Handle handle = 0;
+  };
+
+  // Its places are taken until it is destroyed, which must be before the limits are.
+  class Permit {
+   public:
+    Permit(Gate& gate, uint32_t places, Time granted);
+    Permit(const Permit&) = delete;
+    ~Permit();
+
+    uint32_t places() const { return places_; }
+    uint64_t gate_key() const;
+
+   private:
+    friend class Limits;
+    void set_in_use(bool is_in_use);
+
+    Gate& gate_;
+    const uint32_t places_;
+    const Time granted_;
+    bool is_in_use_ = true;
+  };
+
+  struct ShutGate {
+    uint64_t key = 0;
+    uint32_t concurrency = 0;
+  };
+
+  struct Hooks {
+    std::function<bool(Bytes id)> has_function;
+    std::function<void(Waiter)> on_admitted;
+    std::function<void(const std::string& name, Pool&)> on_new_pool;
+  };
+
+  Limits(Context& context, const Partitions& partitions, Pools& pools, Hooks hooks)
+      : context_(context), partitions_(partitions), pools_(pools), hooks_(std::move(hooks)) {}
+
+  // Afterwards, `admit` all waiting workflows again.
+  void set(const std::vector<Limit>& limits);
+  // Whether its last suspension names one that is in force.
+  bool is_limited(Waiter waiter) const { return rule_for(waiter) != nullptr; }
+  // For one that `is_limited`: whether it may be called now. If not, it waits for `on_admitted`.
+  bool admit(Waiter waiter);
+  // Null unless it has been admitted under a limit.
+  std::unique_ptr<Permit> take_permit(Waiter waiter);
+  void drop_permit(Waiter waiter) { permits_.erase(waiter); }
+  // After a call that did nothing.
+  void return_permit(Waiter waiter, std::unique_ptr<Permit> permit);
+  // Returns when to poll again.
+  Time poll();
+  size_t waiting() const { return waiting_; }
+  Orphans& orphans() { return orphans_; }
+  // From then on this dispatcher may have lost its pools' places, and has no permits for them but those in
+  // use.
+  void set_sure_of_places(Time until);
+  // That pool's gate gives no permit until `open_all`. False if the pool is no limit's.
+  bool shut(const std::string& pool);
+  void shut_all() { are_all_shut_ = true; }
+  void open_all() {
+    shut_.clear();
+    are_all_shut_ = false;
+  }
+  // The gate that this name has for that workflow, if it is shut.
+  std::optional<ShutGate> shut_gate(Bytes id, const LimitName& name, const TagHasher& hasher) const;
+  bool may_be_shut_for(Bytes id) const;
+
+ private:
+  struct Rule {
+    Limit limit;
+    mutable std::optional<uint64_t> name_hash;
+    std::deque<Gate*> line;
+    size_t opening = 0;  // Its gates that have had a turn, and whose calls have yet to begin.
+  };
+
+  struct Gate {
+    enum class State { kEmpty, kInLine, kAtTurn, kResting };
+
+    uint64_t key = 0;
+    LimitName name;
+    std::shared_ptr<Rule> rule;
+    State state = State::kEmpty;
+    FairQueue<Waiter> queue;
+    std::map<Waiter, uint32_t> members;  // Of the queue, with the places that they want.
+    size_t wanted = 0;
+    uint32_t taken = 0;   // The places of its permits,
+    uint32_t unused = 0;  // and of those among them whose calls haven't begun.
+    Pool* pool = nullptr;
+    std::optional<Pace> pace;
+  };
+
+  const Rule* rule_for(Waiter waiter) const;
+  std::shared_ptr<Rule> rule_for(Bytes id, const LimitName& name, const TagHasher& hasher) const;
+  bool is_sure_of_places() const { return context_.now() < sure_until_; }
+  bool is_shut(const Limit& limit, uint64_t gate) const;
+  // Zero unless it could use a permit of that gate.
+  uint32_t places_wanted(Waiter waiter, const Gate& gate) const;
+  Waiter take_first(Gate& gate);
+  void put_in_line(Gate& gate);
+  // Returns when to serve it again.
+  Time serve(Gate& gate);
+  void grant(Gate& gate);
+  void update_pool(Gate& gate);
+
+  Context& context_;
+  const Partitions& partitions_;
+  Pools& pools_;
+  const Hooks hooks_;
+  Orphans orphans_{context_};
+  TagHasher hasher_;
+  std::vector<std::shared_ptr<Rule>> rules_;
+  std::map<uint64_t, Gate> gates_;
+  std::set<uint64_t> active_;   // The gates that have a turn, a permit or a pool.
+  std::set<std::string> shut_;  // By their pools' names.
+  std::multimap<Time, Gate*> resting_;
+  std::map<Waiter, std::unique_ptr<Permit>> permits_;
+  size_t waiting_ = 0;
+  Time sweep_at_{};
+  Time sure_until_{};
+  bool are_all_shut_ = false;
+};
+
+}  // namespace metalog::dispatcher

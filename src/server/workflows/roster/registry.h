@@ -1,0 +1,53 @@
+// The functions and limits that were registered while the cluster ran. One held tag's last record has them
+// all.
+#pragma once
+
+#include "server/workflows/base/context.h"
+
+namespace metalog::dispatcher {
+
+inline constexpr Bytes kRegistryTag = "$workflows/functions";
+// Of a change's request ID. A change is also announced under each tag of notes, so that no dispatcher serves
+// a later note by an older registry.
+inline constexpr Bytes kChangePrefix = "functions/";
+
+struct Registration {
+  bool operator==(const Registration&) const = default;
+
+  std::string url;
+  uint64_t concurrency = 0;  // Zero stands for each engine's default, here and below.
+  uint64_t timeout_ms = 0;
+  uint64_t restore = 0;  // The log's last, when it was registered or resumed. Zero if it began paused.
+};
+
+struct Registry {
+  bool operator==(const Registry&) const = default;
+  bool is_empty() const { return functions.empty() && limits.empty() && resumed == 0; }
+  // A restored copy must not call production.
+  bool is_paused(const Registration& function) const {
+    return last_restore != 0 && function.restore != last_restore;
+  }
+  bool pauses_the_files_functions() const;
+  void resume();
+
+  std::map<std::string, Registration> functions;  // By prefix.
+  std::vector<Limit> limits;
+  uint64_t seq = 0;
+  uint64_t last_restore = 0;
+  uint64_t resumed = 0;  // The restore after which the file's functions were last resumed.
+  uint64_t as_of = 0;    // It reflects the log up to here.
+};
+
+void read_registry(Log& log, const Callback<Registry>& done);
+
+// It may run several times, and may refuse.
+using RegistryChange = std::function<std::optional<client::Error>(Registry&)>;
+// A repeat with the same request ID changes nothing.
+void change_registry(Log& log, const std::string& id, const RegistryChange& change,
+                     const Callback<Registry>& done);
+
+// The file's functions, and then the registered ones that have other prefixes. Secrets stay
+// out of the log, so those get the headers and the authorities of a file's function on the same server.
+std::vector<Function> functions_in_force(const Options& file, const Registry& registry);
+
+}  // namespace metalog::dispatcher
