@@ -42,7 +42,17 @@ A leader whose clock was an hour ahead raised the fences by an hour. A restore o
 | Add the time since the backup, in the restore alone. | Chosen too, for new hosts. Fences that were ahead in the backup stay as far ahead. |
 | Raise the fences by a majority's clocks. | Not built. The votes carry no clocks, and the offset must be ordered before the first fence passes. |
 
-On new hosts, nothing can tell that a clock was ahead *after* the backup. The command says so.
+On new hosts, no rule can allow for a clock that was ahead *after* the backup. Such a restore sees only the backup B and the time T, and so begins at some fence F(B, T).
+In one run the cluster is lost, and B is restored at T. In another, B is restored at once on hosts whose clocks already say T. They give F(B, T) and higher fences, and are lost too. Then B is restored at the true T.
+The last restore sees the same in both runs, and the second needs a higher fence.
+
+| a bound for plain restarts alone | why it fails |
+| --- | --- |
+| A restart ignores the clock. | It can't tell that it isn't a return of copied folders, across which fences must rise. |
+| A restore leaps past all that any clock can give. | The first restore uses up the range of a double. |
+| A restore leaps by a month, which covers most wrong clocks. | It lowers fences with right clocks: restore B, back that up and restore it, and then restore B on new hosts. |
+
+So the operator supplies what is missing. `--fences-above` takes the highest fence that the guarded resources have seen, and it is carried like an old folder's. The command names it when no folder shows the fences.
 
 Reading the lock showed a race that the prototype had too. A restored leader gave fences at once, so an engine could read a lock, and compute its next fence, before it had applied what was carried. A restored log now counts as in use only once a shard has a primary.
 

@@ -24,6 +24,7 @@ struct RestoreFlags {
   std::string config;
   std::vector<std::string> names;
   std::optional<IncarnationId> join;
+  std::optional<uint64_t> fences_above;
   bool check = false;
 };
 
@@ -60,9 +61,9 @@ class RestoreCommand {
 
   static const char* describe_fences(const backup::OldMetalogs& old) {
     if (old.has_read_fences()) return "";
-    return "No old folder here shows how far locks' fences went, so they go on by the clock. If a "
-           "sequencer's "
-           "clock was ahead when the cluster restarted after the backup, they may be lower than before.\n";
+    return "No old folder here shows how far locks' fences went, so they go on by the clock. If a clock may "
+           "have been ahead since the backup, restore again with --fences-above and the highest fence that "
+           "your resources have seen.\n";
   }
 
   Status check() {
@@ -194,6 +195,7 @@ class RestoreCommand {
     Result<State> state = draw_or_join(config);
     if (!state) return state.failure();
     FolderRestore folders(config, nodes, manifest_, std::move(*state));
+    if (flags_.fences_above) folders.keep_fences_above(*flags_.fences_above);
     const auto progress = [this](uint64_t done, uint64_t total) {
       line_.show(done, total, in_mebibytes(done) + " checked and written");
     };
@@ -275,6 +277,10 @@ void add_restore_command(CLI::App& app) {
                                         "Takes part in the restore that another host has begun")
       ->type_name("ID")
       ->needs(config);
+  // It leaves trillions of fences below 2^53.
+  constexpr uint64_t kHighestFence = 9'000'000'000'000'000;
+  command.add_option("--fences-above", flags->fences_above, "Locks' fences go on above this number")
+      ->transform(whole_number(0, kHighestFence));
   command.add_flag("--check", flags->check, "Only reads all of the backup, and says whether it is sound");
   on_run(command, [flags] { return run_restore(*flags); });
 }

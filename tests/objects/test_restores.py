@@ -1,3 +1,4 @@
+import glob
 import shutil
 import subprocess
 import tempfile
@@ -41,3 +42,19 @@ class Restores(unittest.TestCase):
         hold_through_each_engine()
         self.assertEqual(fences, sorted(set(fences)))
         self.assertLess(fences[-1], 2**53)
+
+    def test_the_operator_names_a_fence_that_no_clock_or_folder_shows(self):
+        cluster = LocalCluster()
+        self.addCleanup(cluster.close)
+        backup = self.enterContext(tempfile.TemporaryDirectory()) + "/backup"
+        cluster.run("backup", backup)
+        cluster.run("down")
+        for node in glob.glob(f"{cluster.dir}/**/loop-*", recursive=True):
+            shutil.rmtree(node)
+        self.assertIn("--fences-above", cluster.run("restore", backup))
+        seen = 8_500_000_000_000_000  # Past all that a clock gives.
+        cluster.run("restore", backup, "--fences-above", str(seen))
+        cluster.run("up")
+        with metalog.Client(cluster.nodes("engine")[0]["address"], timeout=PATIENCE_S) as client:
+            fence = metalog.Lock(client, "press", lease=PATIENCE_S).acquire(wait=PATIENCE_S)
+        self.assertTrue(seen < fence < 2**53, fence)

@@ -25,6 +25,9 @@ class OldMetalogs {
   // the other history's logs, so it can't be carried.
   std::set<std::string> folders_with_stranded_erasures() const;
 
+  // The new history's fences go on above this one too.
+  void take_fence(uint64_t fence);
+
   // For the new folders of the restore that begins this State.
   wire::Carried carried_to(const State& restored) const;
   // The furthest of each tag. None reaches past the backup's cut.
@@ -60,7 +63,6 @@ class OldMetalogs {
   void take_erasures(const Erasures& listed, const wire::Carried& carried);
   void note_stranded(const Incarnations& incarnations, const Erasures& listed);
   void take_erasure(const Erasure& found);
-  void take_fence(uint64_t fence);
   bool has_gap(const Erasures& listed) const { return listed.outdates(manifest_.state.erasures().count()); }
   bool is_lost(const wire::SeenEntry& seen) const;
 

@@ -26,6 +26,8 @@ class FolderRestore {
   FolderRestore(Config config, std::vector<NodeConfig> nodes, const backup::Manifest& manifest, State state)
       : config_(std::move(config)), nodes_(std::move(nodes)), manifest_(manifest), state_(std::move(state)) {}
 
+  // Before `build`.
+  void keep_fences_above(uint64_t fence) { old_metalogs_.take_fence(fence); }
   // After a failure, the nodes' folders are as they were.
   Status build(Disk& folder, const Progress& progress);
   // After `build`: what the nodes' earlier data says of erasures and fences, which the new data carries.
