@@ -78,7 +78,7 @@ These are three runs each by turns on a quiet machine of 32 cores, with the comm
 The aim for the idle append was 0.75 times, and 0.87 misses it. The cause wasn't traced. One guess is that six syncs at once share the machine's one disk, and another that a witness writes two blocks. The product wasn't measured on separate machines.
 
 ## The models
-`witnesses.pml` and `successors.pml` hold in CI's six searches, of 0.2M to 1.1M states, and fail without each of 13 rules. `--deep` has a fourteenth. Their bounds are two to four witnesses, two to four entries and one to three power cuts.
+`witnesses.pml` and `successors.pml` hold in CI's six searches, of 0.2M to 1.1M states, and fail without each of 14 rules. `--deep` has a fifteenth. Their bounds are two to four witnesses, two to four entries and one to three power cuts.
 Twins, the handover and the rule for blank sets beyond f aren't modelled. An earlier model had three explicit sequencers, and held in 13.6M states. It also caught a real mistake: retracting before a term's first commit undoes a commit.
 
 ## How it meets the rest
@@ -99,7 +99,7 @@ Twins, the handover and the rule for blank sets beyond f aren't modelled. An ear
   That stopped 2 of 15,000 seeds, with no wrong answer, so random runs now leave such losses out. A witness that also took earlier entries which chain to its own would mend them. That isn't built.
 
 ## A later sweep, and the cost
-Four of the 65,000 seeds from 7000000 failed at 2c862df1 (simulated). Seeds 7007096, 7050322 and 7058160 stop, because a storage node has seen entries that every sequencer lacks. In 7045075 a published entry doesn't continue the hash chain, after an election by all. None is traced.
+Four of the 65,000 seeds from 7000000 failed at 2c862df1 (simulated). Seeds 7007096, 7050322 and 7058160 stop, because a storage node has seen entries that every sequencer lacks. In 7045075 a published entry doesn't continue the hash chain, after an election by all: [an emptied witness had counted](bugs/ordering.md#an-emptied-witness-counts-before-the-first-cut).
 
 That commit ran by turns with f3eb1ba7 on 32 cores, with the commands of `docs/performance.md` (measured).
 

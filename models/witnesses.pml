@@ -196,6 +196,8 @@ inline retract() { floor = (NEWER(floor, commit[0]) -> commit[0] : floor); stand
 
 #ifdef WITHOUT_BLANKS
 #define KNOWS(w) true
+#elif defined(WITHOUT_BLANKS_AT_FIRST) /* A log with no cut doesn't show that the cluster is new. */
+#define KNOWS(w) (!HAS(blank, w) || (chain[floor] & guarded) == 0)
 #else
 #define KNOWS(w) !HAS(blank, w)
 #endif

@@ -19,8 +19,9 @@ ClusterOptions with_one_file(ClusterOptions options) {
 
 class LostChunks : public Story {
  protected:
-  explicit LostChunks(const ClusterOptions& options = {}) : Story(with_one_file(options)) {
-    acknowledge(other_tag, "before");
+  explicit LostChunks(const ClusterOptions& options = {}, bool has_a_record = true)
+      : Story(with_one_file(options)) {
+    if (has_a_record) acknowledge(other_tag, "before");
     cluster.run_for(2s);
     // An anchor that is saved at a commit then comes long after the acknowledgement.
     for (Host* host : cluster.hosts(Role::kStorage))
@@ -182,7 +183,13 @@ TEST_F(LostChunks, AreMendedByTheOneWitnessThatIsLeftOfACutsTwo) {
   expect_every_number_to_be_kept();
 }
 
-TEST_F(LostChunks, AreNotJudgedByAnEmptiedWitness) {
+// Without an earlier record, what the sequencers have left looks like a cluster that was never used.
+struct LostChunksAfterRecords : LostChunks, testing::WithParamInterface<bool> {
+  LostChunksAfterRecords() : LostChunks({}, GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(OrNone, LostChunksAfterRecords, testing::Bool());
+
+TEST_P(LostChunksAfterRecords, AreNotJudgedByAnEmptiedWitness) {
   const size_t stall = stall_witnesses(cluster.storage(0).loops);
   acknowledge(tag, "last");
   network().remove_filter(stall);

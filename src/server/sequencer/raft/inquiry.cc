@@ -16,7 +16,6 @@ Inquiry::Inquiry(Env& env, const Log& log, std::vector<entry::Boot> electors, ui
   }
   ask_ = {env.boot, round, state.panel().history, {log.last_term(), log.last()}};
   f_ = state.f();
-  has_ordered_ = state.tail() > state.panel().first_tail;
   ask();
 }
 
@@ -42,8 +41,8 @@ void Inquiry::on_answer(Address loop, const wire::TellKept& tell) {
   if (found == witnesses_.end() || tell.asker != ask_.asker || tell.round != ask_.round) return;
   Witness& witness = found->second;
   witness.has_answered = true;
-  // In a new or restored cluster, an empty disk is what a witness should have.
-  witness.counts |= !tell.is_blank || !has_ordered_;
+  // A log with no cut is no reason to trust a blank one: the sequencers may have lost the first ones.
+  witness.counts |= !tell.is_blank;
   witness.era = std::max(witness.era, tell.era);
   witness.end = tell.end;
   witness.entries.assign(tell.entries.begin(), tell.entries.end());

@@ -57,7 +57,6 @@ class Inquiry {
   const std::set<std::string>& excused_;
   wire::AskKept ask_;  // Its era is zero until the witnesses have been heard.
   size_t f_ = 0;
-  bool has_ordered_ = false;  // Anything since the first panel.
   std::set<WitnessSet> sets_;
   std::map<Address, Witness> witnesses_;  // Without nodes that had been removed.
 };
