@@ -962,3 +962,15 @@ all markers and held files first, and then the logs in step, always from the sha
 **Fix:** `metalog restore --fences-above`, which the command names on new hosts. It is listed under the limits.
 
 **Test:** `test_the_operator_names_a_fence_that_no_clock_or_folder_shows`.
+
+## unstarted-restore-strands-an-erasure
+
+**Found by:** a model that tried to break the refusal of restores that could undo an older restore's erasures.
+
+**How it showed:** An older backup was restored and a tag erased. That backup was restored again but not started, and `replaced-N` was deleted. A newer backup was then accepted, and the data was back.
+
+**Cause:** A restore that was never started has its erasures only in its `carried` file, and the refusal looked only at the lists.
+
+**Fix:** It looks at both.
+
+**Test:** `LaterErasures.AreStrandedIfTheyFollowTheRestoreOfAnOlderBackup`.

@@ -318,6 +318,8 @@ TEST_F(LaterErasures, AreStrandedIfTheyFollowTheRestoreOfAnOlderBackup) {
 
   const Folder set_aside = cluster.sequencer(0).host().disk().backup();
   ASSERT_TRUE(restore(cluster));
+  for (const Node* unstarted : {&cluster.sequencer(0), &cluster.storage(0)})
+    EXPECT_FALSE(read_old_folders(newer, {unstarted}).folders_with_stranded_erasures().empty());
   EXPECT_THAT(data(), ElementsAre("bob at 2", "eve at 4"));
   back_up();
   cluster.sequencer(0).crash();

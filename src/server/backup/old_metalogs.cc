@@ -66,7 +66,7 @@ void OldMetalogs::read_sequencer(Env& env, bool is_newest) {
   const wire::Carried carried = still_carried(env);
   take_fence(std::max(tip->last_fence(), carried.last_fence));
   if (!continues_cut(tip->incarnations(), tip->index()))
-    return note_stranded(tip->incarnations(), tip->erasures());
+    return note_stranded(tip->incarnations(), tip->erasures(), carried);
   take_erasures(tip->erasures(), carried);
   Coverage& coverage = coverage_[env.self];
   coverage.has_start |= !tip->incarnations().restored_after(manifest_.state.index());
@@ -91,7 +91,7 @@ void OldMetalogs::read_storage(Env& env, bool is_newest) {
   const bool is_current =
       seen.incarnation == list->incarnations.current() && purged && *purged <= list->erasures.count();
   if (!continues_cut(list->incarnations, is_current ? seen.index : list->index))
-    return note_stranded(list->incarnations, list->erasures);
+    return note_stranded(list->incarnations, list->erasures, carried);
   take_erasures(list->erasures, carried);
   has_complete_storage_ |= is_newest && is_current && !has_gap(list->erasures) &&
                            !list->incarnations.restored_after(manifest_.state.index());
@@ -108,7 +108,8 @@ void OldMetalogs::take_erasures(const Erasures& listed, const wire::Carried& car
   for (const Erasure& erasure : carried.erasures) take_erasure(erasure);
 }
 
-void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures& listed) {
+void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures& listed,
+                                const wire::Carried& carried) {
   const Incarnations& own = manifest_.state.incarnations();
   const auto last_shared = std::find_if(incarnations.kept.rbegin(), incarnations.kept.rend(),
                                         [&](const auto& one) { return own.knows(one.id); });
@@ -118,12 +119,13 @@ void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures
   const auto own_next = std::next(own.find(last_shared->id));
   const SeqNum shared = std::min(parted->tail_before,
                                  own_next == own.kept.end() ? manifest_.state.tail() : own_next->tail_before);
-  for (uint64_t number = listed.compacted() + 1; number <= listed.count(); ++number) {
-    const Erasure& erasure = listed.at(number);
+  const auto note = [&](const Erasure& erasure) {
     const SeqNum upto = std::min(erasure.upto, shared);
     if (upto != SeqNum() && !manifest_.state.erasures().covers(erasure.tag, upto))
       stranded_.push_back({reading_, erasure.tag, upto});
-  }
+  };
+  for (uint64_t number = listed.compacted() + 1; number <= listed.count(); ++number) note(listed.at(number));
+  std::ranges::for_each(carried.erasures, note);
 }
 
 std::set<std::string> OldMetalogs::folders_with_stranded_erasures() const {

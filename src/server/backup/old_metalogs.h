@@ -61,7 +61,7 @@ class OldMetalogs {
   void read_storage(Env& env, bool is_newest);
   bool continues_cut(const Incarnations& incarnations, MetaIndex index) const;
   void take_erasures(const Erasures& listed, const wire::Carried& carried);
-  void note_stranded(const Incarnations& incarnations, const Erasures& listed);
+  void note_stranded(const Incarnations& incarnations, const Erasures& listed, const wire::Carried& carried);
   void take_erasure(const Erasure& found);
   bool has_gap(const Erasures& listed) const { return listed.outdates(manifest_.state.erasures().count()); }
   bool is_lost(const wire::SeenEntry& seen) const;
