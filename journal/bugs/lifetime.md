@@ -2086,3 +2086,15 @@ A long and healthy step could now be killed by each suspect that joins it. So af
 **What remains:** Last attempts still wait, [as they must](dispatcher.md#one-deploy-runs-all-steps-in-single-file). So do the others during each fourth attempt, or once lingering calls have an eighth of the function's places.
 
 **Test:** `WaitingSuspects.*`, and `test_and_so_it_does_if_another_dispatcher_takes_over_meanwhile`, which again opens one gate at a time.
+
+## undated-append-gets-410-after-a-restore
+
+**An HTTP append without `since` got a final 410 after a restore**
+
+**Found by** the recorder's seed 111.
+
+**Cause.** Such an append gets the oldest date, 1. Until the first window has passed the first trim, that date lies within the window. A restore drops the trimmed IDs, and the engine offered no new date to a call within the window.
+
+**Fix.** The oldest date never counts as within the window, so the append is redirected. A call that really began before the first trim is treated like any that is older than the window.
+
+**Test.** `DatesAfterARestore.TheOldestMayBeRenewedThoughNoWindowHasPassedIt`.

@@ -2169,3 +2169,15 @@ since the same request can never succeed.
 **Cost:** The limit is no longer round. Such a step's failure is final, where mended code could once record a smaller result. Earlier clients read the larger records, but can't write them. Reasoned.
 
 **Test:** The case of this name, and "a value may have 1 MiB, and a step whose result is too large fails" in `tests/sdk/cases/workflow_starts.json`.
+
+## plain-tag-refuses-signal-ids
+
+**A plain tag refused `signal/...` IDs once its `input` or `result` was trimmed**
+
+**Cause:** Any record with one of those IDs left the marker that says that a trimmed tag was a workflow's. That was enough for `context.start`, which only asks whether the ID may have run.
+
+**Fix:** A second marker is left only by an input with `workflow_format`, and by a result that is marked as the workflow's own. The release's entry in the log now says so, since a result's data doesn't. Only this marker refuses a plain signal. Each record leaves one of the two, so the index doesn't grow.
+
+**Cost:** A workflow that ended before the upgrade was finalized has only the first marker. Once it is trimmed, a plain signal to it is taken, as it was before the upgrade.
+
+**Test:** `PlainSignals.AreOrdinaryThoughTheTagHasLostRecordsWithAWorkflowsIds`.

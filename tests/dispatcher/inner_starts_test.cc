@@ -97,6 +97,19 @@ TEST_F(PlainSignals, AreOrdinaryRecordsInATagThatIsNoWorkflows) {
   EXPECT_TRUE(signal("2"));
 }
 
+TEST_F(PlainSignals, AreOrdinaryThoughTheTagHasLostRecordsWithAWorkflowsIds) {
+  append({.tag = tag, .data = "{}", .id = "input", .hold = client::Hold::kHold});
+  append({.tag = tag, .data = "{}", .id = "result", .hold = client::Hold::kRelease});
+  trim_all();
+  EXPECT_TRUE(signal("1"));
+}
+
+TEST_F(PlainSignals, AreRefusedOnceAnUnheldWorkflowHasLostItsInput) {
+  append({.tag = tag, .data = R"({"workflow_format":5})", .id = "input"});
+  trim_all();
+  EXPECT_TRUE(is_too_late("late"));
+}
+
 // Its sender would take `trimmed` to mean that the new workflow has it.
 TEST_F(PlainSignals, WithAForgottenWorkflowsIdAreNotTakenForRepeats) {
   begin();

@@ -29,8 +29,9 @@ constexpr bool is_signal(Bytes id) {
 // A shard also indexes such a record under its tag of notes.
 constexpr bool is_note(Bytes id) { return is_signal(id) || id == kResultId; }
 
-// A shard also indexes an input and a result under this key, whose marker then shows that a trimmed tag was a
-// workflow's.
+// A shard also indexes a record with the ID `input` or `result` under one of these keys, whose marker
+// outlasts it. The first shows that the tag was a workflow's, and the second only that it may have been.
+constexpr TagKey workflow_key(const TagKey& workflow) { return {~workflow.high, ~workflow.low}; }
 constexpr TagKey input_key(const TagKey& workflow) { return {~workflow.high, workflow.low}; }
 inline bool may_be_input(const RecordView& record) { return record.id == kInputId || is_tombstone(record); }
 

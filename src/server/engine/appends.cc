@@ -244,6 +244,8 @@ void Appends::send(Append& append) {
   request.hold = append.hold;
   request.upto = append.form.upto;
   request.holder = append.terms.holder;
+  if (append.terms.ends && context_.state().version() >= kThirdClusterVersion)
+    request.holder = wire::Holder::kWorkflow;
   request.guarded = append.terms.guarded;
   if (request.guarded)
     request.records = guarded_records_ = encoded(wire::kUnlessWorkflow).append(request.records);
@@ -394,8 +396,9 @@ void Appends::refuse_as_too_old(Append& append) {
   const State& state = context_.state();
   const SeqNum trimmed_before = append.answer.trimmed_before;
   if (trimmed_before <= append.since) return back_off(append);  // That copy had an earlier date.
-  // A restore has dropped IDs within their window, so with a new date a timely repeat would land.
-  const bool is_timely = append.since >= state.ids_before();
+  // A restore has dropped IDs within their window, so with a new date a timely repeat would land. The
+  // oldest date says nothing of a call's age, since HTTP gives it to those that have none.
+  const bool is_timely = append.since > SeqNum(1) && append.since >= state.ids_before();
   // Otherwise a new date is safe, unless a copy may have made a record that is trimmed.
   const bool may_begin_again = !is_timely && !may_have_lost_record(append, trimmed_before);
   if (may_begin_again && append.form.has_just_arrived &&

@@ -10,6 +10,7 @@ struct WorkflowTerms {
   // For each of the append's records in turn. `change` is as the client gave it.
   void add(const RecordView& record, wire::HoldChange change) {
     guarded |= record.id == wire::kResultId && change != wire::HoldChange::kEndWorkflow;
+    ends |= record.id == wire::kResultId && change == wire::HoldChange::kEndWorkflow;
     if (change != wire::HoldChange::kHold && change != wire::HoldChange::kHoldIfNew) return;
     if (record.id == wire::kStartId) holder = wire::Holder::kStartedWorkflow;
     const auto& [input, checkpoint, field] = wire::kUnlessWorkflow;
@@ -19,6 +20,7 @@ struct WorkflowTerms {
 
   wire::Holder holder{};
   bool guarded = false;  // It has a plain record that would end a workflow, and so needs kUnlessWorkflow.
+  bool ends = false;     // It has a workflow's own result.
 };
 
 }  // namespace metalog::engine

@@ -130,6 +130,11 @@ Offset HoldChanges::first_command(const TagKey& tag, Offset end) const {
   return end;
 }
 
+bool HoldChanges::has_one_by_a_workflow(const TagKey& tag) const {
+  return !with_records_.empty() && with_records_.back().entry.tag == tag &&
+         with_renewing(with_records_.back().entry.holder, false) != wire::Holder::kProgram;
+}
+
 bool HoldChanges::has_hold(const TagKey& tag) const {
   return std::ranges::any_of(with_records_, [&](const Change& change) {
     return change.entry.tag == tag && change.entry.change == HoldChange::kHold;

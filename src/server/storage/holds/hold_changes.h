@@ -38,6 +38,8 @@ class HoldChanges {
 
   // The offset of the tag's first change that has no record, or `end`.
   Offset first_command(const TagKey& tag, Offset end = Offset::max()) const;
+  // Whether the newest change is of this tag, and a workflow has asked for it.
+  bool has_one_by_a_workflow(const TagKey& tag) const;
   // These three leave out the holds that need a forgetting, which would keep a busy tag's releases waiting.
   bool has_change(const TagKey& tag) const;
   bool has_hold(const TagKey& tag) const;

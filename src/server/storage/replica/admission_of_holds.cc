@@ -201,7 +201,8 @@ Ruling Admission::rule_on_guard(const TagKey& tag, const wire::Guard& guard) {
 // A condition names the tag's newest record, so no hold can be younger than the call.
 Ruling Admission::rule_on_release(const Proposal& proposal) {
   const TagKey& tag = proposal.tag;
-  const Ruling admit{.hold = {HoldChange::kRelease, tag}};
+  const Ruling admit{
+      .hold = {.change = HoldChange::kRelease, .tag = tag, .holder = proposal.conditions.holder}};
   if (proposal.conditions.if_last) return admit;
   if (replica_log_.has_pending(tag) && replica_log_.hold_changes().has_hold(tag)) return wait_for_quiet(tag);
   // A hold rides on a record, and those are cheaper to look for.

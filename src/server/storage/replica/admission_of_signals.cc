@@ -32,9 +32,11 @@ Ruling Admission::refuse_as_ended(SeqNum result) const {
 Lookup Admission::find_plain_loss(const TagKey& tag, SeqNum& lost) {
   SeqNum input;
   Lookup lookup = history_.marker(tag, hold_, {}, lost);
-  if (lookup == Lookup::kReady && lost != SeqNum())
-    lookup = history_.newest_in(wire::input_key(tag), {}, SeqNum::max(), input);
-  if (input != SeqNum()) lost = {};
+  for (const TagKey& key : {wire::workflow_key(tag), wire::input_key(tag)}) {
+    if (lookup == Lookup::kReady && lost != SeqNum())
+      lookup = history_.newest_in(key, {}, SeqNum::max(), input);
+    if (input != SeqNum()) lost = {};
+  }
   return lookup;
 }
 
@@ -120,8 +122,8 @@ Ruling Admission::rule_on_plain_signal(const Proposal& proposal) {
   const SeqNum from = context_.state().trims().forgotten_before();
   Lookup lookup = history_.erased_beginning(tag, kept_from(), erased);
   if (lookup == Lookup::kReady)
-    lookup = history_.newest_in(wire::input_key(tag), from, erased != SeqNum() ? SeqNum::max() : kept_from(),
-                                input);
+    lookup = history_.newest_in(wire::workflow_key(tag), from,
+                                erased != SeqNum() ? SeqNum::max() : kept_from(), input);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   return input != SeqNum() ? ended : Ruling();
 }

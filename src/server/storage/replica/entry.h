@@ -73,7 +73,7 @@ struct HoldEntry {
   SeqNum point;
   // kHold: how far the newest forgetting reached that `point` takes into account.
   SeqNum known;
-  wire::Holder holder{};  // Of a kHold.
+  wire::Holder holder{};  // Of a kHold, and from the third cluster version on of a kRelease.
   // A hold: the tag's Hold::ended_at. kEnd: `point`, or zero if a version up to 0.3.0 gave it no window.
   // From the second cluster version on it may be higher. Then the entry only gives an earlier one's date.
   SeqNum ended_at;

@@ -20,7 +20,7 @@ struct SavedReplicaLog {
   std::vector<StoredLink> links;
 };
 
-// Whether the record is indexed under its tag's `wire::input_key` too.
+// Whether the record is indexed under its tag's `wire::workflow_key` or `wire::input_key` too.
 bool shows_a_workflow(const State& state, const RecordView& record);
 
 class ReplicaLog {
@@ -117,6 +117,7 @@ class ReplicaLog {
   const Extent& closed() const { return pending_.empty() ? settled_ : pending_.back().end; }
   bool note(const Entry& entry, Location at, HintBatch* hints);
   void note_record(const Entry& entry, Location at, HintBatch* hints);
+  bool is_surely_a_workflows(const TagKey& tag, const RecordView& record) const;
   bool note_link(const Entry& entry, Location at, HintBatch* hints);
   void add_pending(const Batch& batch, uint64_t position);
   void drop_staged();
