@@ -861,3 +861,15 @@ files in place of five eighths.
 **Fix.** Objects of one thread that have lost a race try again one at a time. Renewals, releases and acknowledgements go first, and a lock's waiters by their tickets. Only a lost race leads there, so a token with no right to the tag can hold nobody up. One that a quota holds back loses its pass after 250 ms.
 
 **Test.** `Waiters.WithATokenEachLeaveTheHolderRoomToRenew`.
+
+## compiled-private-fields-are-dropped
+
+**TypeScript dropped private fields that a compiler had put into a `WeakMap`**
+
+**Found by.** A model acting as a tester.
+
+**Cause.** The encoder looked only for `.#` in a class's source.
+
+**Fix.** It also refuses a class that [hands `this` over together with a map](../values-and-names.md#instances-in-typescript).
+
+**Test.** `tests/sdk/node_handover.js`.

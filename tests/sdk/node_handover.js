@@ -110,6 +110,24 @@ class Money {
 class Price extends Money {
   currency = "EUR";
 }
+// What tsc, esbuild and Babel make of a private field for an older target, also minified.
+const cents = new WeakMap();
+const add = (instance, map, value) => map.set(instance, value);
+const define = (instance, name, value) => (instance[name] = value);
+const COMPILED = [
+  class {
+    constructor() {
+      cents.set(this, 4711);
+      this.currency = "EUR";
+    }
+  },
+  class {
+    constructor() {
+      add(this, cents, 4711);
+      define(this, "currency", "EUR");
+    }
+  },
+].flatMap((It) => [new It(), new (class extends It {})()]);
 const loop = {};
 loop.again = [loop, loop];
 const LOST = [
@@ -123,6 +141,7 @@ const LOST = [
   ],
   ...[new Map([[1, 2]]), new Set([1]), Promise.resolve(), () => 1, Symbol("a"), NaN, new Date(NaN), 1n],
   ...[new Money(), new Price(), Object.create({ inherited: 1 }), loop],
+  ...COMPILED,
 ];
 let count = 0;
 for (const [name, call] of Object.entries({ ...SHARED, ...RETURNED, ...WORKFLOWS })) {
@@ -138,7 +157,21 @@ class Parcel {
     return `parcel ${this.id}`;
   }
 }
-const kept = [new Parcel(), new Date(0), Buffer.from("a"), new URL("http://a/"), -0, Object.create(null)];
+class CompiledParcel {
+  constructor(fields) {
+    define(this, "id", 7);
+    Object.assign(this, fields);
+  }
+}
+const kept = [
+  new Parcel(),
+  new CompiledParcel({ to: "Oslo" }),
+  new Date(0),
+  Buffer.from("a"),
+  new URL("http://a/"),
+  -0,
+  Object.create(null),
+];
 assert.deepEqual(await keeping("kept/").apply("", kept), JSON.parse(JSON.stringify(kept)));
 
 const NAMED = {

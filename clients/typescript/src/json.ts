@@ -3,6 +3,9 @@ import { checkLimit } from "./errors.js";
 
 export const MAX_DEPTH = 500;
 const MAX_SHARED_BYTES = 64 << 10;
+// The calls that take an instance and hide nothing of it: the language's own, and compilers' helpers for classes.
+const KEEPS_NOTHING =
+  /(\.(assign|defineProperties|setPrototypeOf|bind|call|apply)|class_?call_?check|call_?super|constructor_?return|runInitializers)$/i;
 
 /**
  * A workflow gets its own values back, and must find them as they were: large numbers too, and no instance.
@@ -126,6 +129,19 @@ function showsAll(instance: object, classes: (Class | undefined)[]): boolean {
   return (
     !isBuiltIn &&
     Object.keys(instance).length > 0 &&
-    classes.every((it) => it && !it.toString().includes(".#"))
+    // Babel's and SWC's loose modes hide them under such names.
+    !Object.getOwnPropertyNames(instance).some((it) => it.startsWith("__private_")) &&
+    classes.every((it) => it && !hasPrivateFields(it.toString()))
   );
+}
+
+/**
+ * For an older target a compiler turns `#cents` into a WeakMap. Its helpers may be minified, but the constructor
+ * must hand over the instance together with that map, as in `_cents.set(this, 1)` or `a(this, b, 1)`.
+ * A public field is named by a string there.
+ */
+function hasPrivateFields(source: string): boolean {
+  if (source.includes(".#") || /\b_+class_?private_?field/i.test(source)) return true;
+  const handovers = source.matchAll(/\.set\(\s*this\s*,|\(\s*this\s*,\s*(?!void\b|null\b|arguments\b)[\w$]/g);
+  return [...handovers].some((it) => !KEEPS_NOTHING.test(source.slice(Math.max(0, it.index - 32), it.index)));
 }
