@@ -31,7 +31,22 @@ Refusing all that isn't a `str` would be simpler, but would break `Lock(client, 
 
 ## Instances in TypeScript
 A workflow refuses every instance. The same rule for queues would break each program that puts a plain data class. Accepting any instance with a public field, as the first prototype did, loses the private fields of a class that has both.
-JavaScript shows private fields only in a class's source, so the encoder looks there. It still can't see fields that a compiler has moved into a `WeakMap`, if the instance has a public one too.
+JavaScript shows private fields only in a class's source, so the encoder looks there. A compiler for an older target moves them into a `WeakMap`. Its helpers' names don't survive minifying, but the constructor must hand over `this` together with the map, and a public field is named by a string there. So a class is refused if its source has `.set(this,` or `(this, name`, apart from a few calls that keep nothing, such as `Object.assign`.
+That was tried on 64 builds: tsc, esbuild, SWC and Babel, for targets from ES5 on, each also under three minifiers. Every class with a private field was refused. Plain data classes pass, apart from minified ES5, where Babel's check of a constructor's call looks just the same. Those need a `toJSON`, as does a class that calls `validate(this, schema)`.
+Calling an instance's getters on a copy of its public fields would find a `WeakMap` without the source, but not one that only methods read.
+
+## What a Python undo reads
+The first check compared an undo's variables with their values at its step. It missed a dict, a list or an object that the loop filled again.
+
+| option | result |
+| --- | --- |
+| Put back what the undo can reach, as of its step. | `receipt = context.step(..., undo=lambda: refund(receipt))` would get the receipt before. |
+| Stop if anything that it can reach has changed. | It stops a running total, a client's counters, and an order whose stage moves on. |
+| **Stop if something that it *reads* was *overwritten* by the repeating of its step.** | It finds the 15 shapes in `test_loop_undos.py`, and spares the valid ones there. |
+
+The reads come from the undo's bytecode, as paths such as `order["id"]`, and are followed through partials, wrappers and the user's own methods. A value that is passed on counts as read whole. What the undo changes itself is shared on purpose.
+A step counts as repeated if two undos of the same code saw different values, or if a loop around its call writes to the variable. Nothing tells any other later change from one that is meant, such as `stage = "shipped"`.
+The first version stopped one of our own tests, whose steps change a bank in memory that the undos read. So a run that finds a change replays the workflow once more. That calls no step, and only what the workflow's own code changes is left.
 
 ## Where it meets other features
 No record's format changes, so trims, holds, erasures, restores and quotas see nothing new. Upgrades do:

@@ -2382,3 +2382,17 @@ A second model tried the narrowest fix, in Python: only the first turn's plain s
 The same goes for plain steps that queue at a limiter when a cancel comes, since refunds queue there too.
 
 **Test:** The case of this name, which is expected to fail.
+
+## undos-see-a-dict-that-the-loop-refills
+
+**Python's undos each saw the last item of a dict that their loop refilled**
+
+**Found by:** A model acting as tester.
+
+**Cause:** The check compared only which object a variable named, and looked for a loop only around the undo's own definition.
+
+**Fix:** It compares [what the undo reads](../values-and-names.md#what-a-python-undo-reads), and also looks at the loops around the step's call.
+
+**Cost:** A step with an undo takes about 0.1 ms more (measured once, on a busy machine). An undo that passes on a whole object stops if the loop overwrites any public part of it.
+
+**Test:** `tests/sdk/test_loop_undos.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import unittest
+from dataclasses import dataclass
 from functools import partial
 
 import metalog
@@ -14,6 +15,33 @@ NAMES = "ada", "bob", "cy"
 
 def sell_out():
     raise workflow.TerminalError("sold out")
+
+
+@dataclass(slots=True)
+class Charge:
+    name: str = ""
+
+
+class Customer:
+    def __init__(self, name, refunds):
+        self._name, self._refunds = name, refunds
+
+    def become(self, name):
+        self._name = name
+
+    def refund(self, *_):
+        self._refunds.append(self._name)
+
+
+def fill(request, name):
+    request["to"] = {"name": name}
+
+
+def refund_request(refunds, request, *_):
+    refunds.append(request["to"]["name"])
+
+
+CURRENT = {}
 
 
 # ruff: noqa: B023
@@ -188,3 +216,124 @@ class LoopUndos(unittest.TestCase):
             sell_out()
 
         self.assert_refunds(body, "paid", 21, 22, "paid shipped")
+
+    def shapes(self):
+        """Each has a way to put the next name in its place, and an undo that reads it there."""
+        note = self.refunds.append
+        request, batch, charge, customer = {}, [], Charge(), Customer("", self.refunds)
+        return {
+            "item": (partial(fill, request), lambda *_: note(request["to"]["name"])),
+            "whole dict": (partial(fill, request), lambda *_: refund_request(self.refunds, request)),
+            "dict's method": (partial(fill, request), lambda *_: note(request.get("to"))),
+            "bound dict": (partial(fill, request), lambda *_, request=request: note(request["to"])),
+            "partial": (partial(fill, request), partial(refund_request, self.refunds, request)),
+            "list": (lambda it: batch.__init__([it]), lambda *_: [note(it) for it in batch]),
+            "list's end": (batch.append, lambda *_: note(batch[-1])),
+            "attribute": (partial(setattr, charge, "name"), lambda *_: note(charge.name)),
+            "whole object": (partial(setattr, charge, "name"), lambda *_: note(charge)),
+            "bound method": (customer.become, customer.refund),
+            "called method": (customer.become, lambda *_: customer.refund()),
+        }
+
+    def test_whatever_is_filled_again_for_each_step(self):
+        for shape in self.shapes():
+
+            def body(context, _):
+                put, undo = self.shapes()[shape]
+                for index, name in enumerate(("ada", "bob", "ada")):
+                    put(name)
+                    context.step(f"charge {index}", str, undo=undo)
+                sell_out()
+
+            with self.subTest(shape), self.assertRaisesRegex(RuntimeError, "has changed since that step"):
+                workflow.run(self.client, f"{self.id()}/{shape}", body)
+        self.assertEqual(self.refunds, [])
+
+    def test_a_lone_undo_that_is_defined_outside_its_loop(self):
+        def body(context):
+            def refund(*_):
+                self.refunds.append(name)
+
+            for name in NAMES:
+                if name == "bob":
+                    sell_out()
+                context.step(name, str, undo=refund)
+
+        self.assert_stops(body)
+
+    def test_a_lone_undo_of_a_dict_that_is_filled_again(self):
+        def charge(context, request):
+            context.step("charge", str, undo=partial(refund_request, self.refunds, request))
+
+        def body(context):
+            shared = {}
+            for name in NAMES:
+                shared.update(to={"name": name})
+                if name == "bob":
+                    sell_out()
+                charge(context, shared)
+
+        self.assert_stops(body, "request")
+
+    def test_a_global_that_the_loop_fills(self):
+        def body(context):
+            for name in NAMES:
+                CURRENT["name"] = name
+                context.step(name, str, undo=lambda *_: self.refunds.append(CURRENT["name"]))
+            sell_out()
+
+        self.assert_stops(body, "CURRENT")
+
+    def test_a_method_of_the_loops_object(self):
+        def body(context):
+            for index, customer in enumerate([Customer(it, self.refunds) for it in NAMES]):
+                context.step(f"charge {index}", str, undo=lambda *_: customer.refund())
+            sell_out()
+
+        self.assert_stops(body, "customer")
+
+    def test_what_the_loop_only_adds_or_the_undo_does_not_read_stops_nothing(self):
+        def body(context):
+            order, receipts, stages, stack, stock = {"id": 7, "total": 0}, {}, {}, [], {"left": 9}
+            slots = [None] * len(NAMES)
+
+            def refund(*_, name, index):
+                stock["left"] += 1
+                self.refunds.append((order["id"], receipts[name], stages[name], stack.pop(), slots[index]))
+                assert len(receipts) == len(NAMES)
+
+            for index, name in enumerate(NAMES):
+                order["total"] += 10
+                stock["left"] -= 1
+                stages[name] = "new"
+                stack.append(name)
+                undo = partial(refund, name=name, index=index)
+                slots[index] = receipts[name] = context.step(name, lambda _: name.upper(), undo=undo)
+                stages[name] = "paid"
+            sell_out()
+
+        self.assert_refunds(body, *((7, it.upper(), "paid", it, it.upper()) for it in reversed(NAMES)))
+
+    def test_what_the_steps_change_stops_nothing_and_repeats_no_step(self):
+        bank = {"charges": 0}
+
+        def charge(_):
+            bank["charges"] += 1
+
+        def body(context):
+            for name in NAMES:
+                context.step(name, charge, undo=lambda *_: self.refunds.append(bank["charges"]))
+            sell_out()
+
+        self.assert_refunds(body, 3, 3, 3)
+
+    def test_an_order_that_moves_on_between_different_steps_stops_nothing(self):
+        def body(context):
+            order = {"id": 7, "stage": "new"}
+            context.step("reserve", str, undo=lambda *_: self.refunds.append(dict(order)["id"]))
+            order["stage"] = "reserved"
+            context.step("charge", str, undo=lambda *_: self.refunds.append(dict(order)["id"]))
+            order["stage"] = "paid"
+            sell_out()
+
+        self.assert_refunds(body, 7, 7)
