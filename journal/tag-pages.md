@@ -40,15 +40,15 @@ Instead, pages work as `answer_usual` does: **a page gives the whole answer, or 
 
 A page has these facts, which are the same on every replica:
 
-- the tag's whole key, and its *cut*, which is the `Coverage::through` at which it was last known to be exact;
-- all the tag's records in (`from`, cut], with their numbers and times, and whether it is *whole*: the tag has no kept record up to `from`;
-- whether the tag is held. If so, it has the hold's floor, marker and `forgotten_before`, which change only by an entry of the shard's log.
+- the tag's whole key, and its *cut*, which is the number at which it was last known to be exact;
+- all the tag's records in (`from`, cut] that weren't forgotten, in the bytes that an answer has;
+- if the tag is known to be held, the hold's floor and `forgotten_before`.
 
-It declines a fetch by ID, a range below `from` unless it is whole, a tag that isn't held once a trim has reached its range or it has a marker, and a fetch that `follows` from behind a forgetting that its hold doesn't rule out.
-The engine reads `kept_from` below the trim point as "a hold matters here", so the short path must lower it exactly where `answer_tag` does.
+It needs no marker. If a fetch's range has a record of the page that is trimmed, or begins below `from`, the page declines. It also declines a fetch by ID, a tag with open links, and a fetch that `follows` from behind a forgetting that its hold doesn't rule out.
+It looks the hold up only when an answer depends on it, and only then lowers `kept_from`. A further hold changes none of these facts. A release or a give-up *revokes* the page.
 
-A *fill* makes a page, or brings it up to date. It asks `TagHistory` for the hold, and for the records past the cut or below `from`. So there is one way into a page, and it goes through the general path.
-A late link needs no rule, since a cut never passes a link whose number is unknown. A record of over 16 KiB is listed without its bytes, which are read as today. A page keeps its newest MiB, and longer reads use the lane for later pages.
+There is one way into a page: an answer of the general path. One that waited for the disk begins a page, or extends it downward, at no further read. A *fill* is a fetch that the replica makes itself, for what lies past the cut.
+A link's record always leaves the page behind, since it may come out of order. A page begins after its newest record of over 64 KiB, and keeps its newest 512 KiB.
 
 ### Invariants
 1. A slot of the table that isn't *behind* names a page that has all the tag's settled postings past `from`, and reflects all its settled changes of hold.
@@ -72,7 +72,8 @@ They grow with the room, so that a loop has at most about 256 and can keep all o
 | a chunk | Records. Each has the differences of its number and time as varints, and its ID, further tags and data. Only a foreign record has its home tag. |
 | `page-table-N` | A journal of blocks, each with a checksum, its shard and that shard's settled length. They list changed slots, and each also a further slice of the whole table. So the newest two rounds are enough, and older files go. |
 
-The cleaner reads the oldest file in bulk. For each piece whose tag still has a slot, it loads the page, and writes it anew with its chunks joined. It drops a page that isn't held and wasn't used since the last round. A replay that has read three chunks joins them too.
+The cleaner walks the table, rewrites the pages that name a stream's oldest files, and then deletes those. That takes random reads, but only for the few pages that survive, and nothing has to parse a file.
+It drops a page that isn't held and wasn't used since the last round. A replay that has read three chunks joins them.
 
 ## Restarts and power cuts
 `freeze` puts the journal's end, and the files with their salts and synced lengths, into the checkpoint's state. Pages that are dirty in memory are listed as behind. `persist` waits for the journal's sync as it does for the log's, but only for a second. After that the checkpoint names no table.

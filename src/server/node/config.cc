@@ -64,7 +64,7 @@ const std::array kSettings{
     setting("storage.segment", kBytes, 64 * kKiB, kGiB, FIELD(storage.log.segment_bytes)),
     setting("storage.prepared_segments", kCount, 0, 100'000, FIELD(storage.log.prepared_segments)),
     setting("storage.capacity", kBytes, 0, kAny, FIELD(storage.log.capacity_bytes)),
-    setting("storage.recent", kBytes, 8 * kMiB, 1024 * kGiB, FIELD(storage.log.recent_bytes)),
+    setting("storage.recent", kBytes, 64 * kKiB, 1024 * kGiB, FIELD(storage.log.recent_bytes)),
     setting("storage.live", kBytes, 0, 1024 * kGiB, FIELD(storage.live_bytes)),
     setting("storage.cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.log.cache_bytes)),
     setting("storage.scrub_per_second", kBytes, 0, 16 * kGiB, FIELD(storage.log.scrub_bytes_per_second)),
