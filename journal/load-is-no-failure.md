@@ -57,8 +57,7 @@ The leader then treats it like a node that can't be reached, and the status name
 | Count a peer that was heard in the last three rounds | Two peers that died together then counted as not answering. |
 | A large probe in every round | Simpler, but an idle cluster would send ten kilobytes a second between all fellow replicas. |
 
-**What remains:** A model acting as second reader paused two of three nodes again and again, for 0.3 to 3.5 s. The third was named in 3 of 60 looks. Counting only the rounds in which a peer was heard made that none, but the story then failed, and the case was healthy in one look. Resetting the counts whenever only one peer is unproven gained nothing.
-A peer should perhaps say in its own probes which large one it last got.
+Peers that were paused in turn [got a sound node blamed](bugs/disks.md#paused-peers-get-a-node-blamed-for-its-mtu) at first.
 
 ## How these meet the rest
 They change only when a message is sent and when a primary is replaced, so trims, holds, erasures, restores, quotas and late attempts see nothing new. Only the large probe is a new format, and it waits for cluster version 3. The simulator's random runs reach all but that probe's failure.

@@ -8,8 +8,10 @@ namespace {
 // More than a jumbo frame holds.
 constexpr size_t kPaddingBytes = 10 * kKiB;
 constexpr unsigned kRoundsToFail = 3;
-// A peer probes in every round, and one that has just died must not count for all of those.
-constexpr Duration kHeardWithin = (kRoundsToFail - 1) * wire::kPresenceInterval;
+// A peer probes in every round. One that misses a round may have been paused or cut off, which loses large
+// probes too. A fault that has been found mustn't end with a peer's first delay.
+constexpr Duration kLongestGap = wire::kPresenceInterval * 5 / 4;
+constexpr Duration kLongestGapInAFault = wire::kPresenceInterval * 2;
 
 bool span_nodes(const std::vector<Address>& loops) {
   return std::ranges::any_of(loops,
@@ -18,12 +20,17 @@ bool span_nodes(const std::vector<Address>& loops) {
 
 }  // namespace
 
+bool LargeProbes::is_heard(const Fellow& fellow) const {
+  return env_.now - fellow.heard_at < (fail_ ? kLongestGapInAFault : kLongestGap);
+}
+
 void LargeProbes::note_message(Address from, uint8_t type) {
   const auto found = fellows_.find(from);
   if (found == fellows_.end()) return;
   Fellow& fellow = found->second;
   if (type == wire::LargeProbeReply::kType) fellow = {};
   if (type == wire::ProbeReply::kType) fellow.awaits_small = false;
+  if (!is_heard(fellow)) fellow.rounds = 0;
   fellow.heard_at = env_.now;
 }
 
@@ -38,8 +45,7 @@ void LargeProbes::begin_round(const std::set<Address>& fellows, const std::set<A
     Fellow& fellow = fellows_[loop];
     fellow.awaits_large |= std::exchange(fellow.awaits_small, true);
     // A slow link is no fault.
-    if (fellow.awaits_large && env_.now - fellow.heard_at < kHeardWithin &&
-        !env_.peers.is_in_transit(loop, env_.now)) {
+    if (fellow.awaits_large && is_heard(fellow) && !env_.peers.is_in_transit(loop, env_.now)) {
       unproven.push_back(loop);
     } else {
       fellow.rounds = 0;
@@ -47,9 +53,11 @@ void LargeProbes::begin_round(const std::set<Address>& fellows, const std::set<A
   }
   if (!span_nodes(unproven)) unproven.clear();
   for (const Address loop : unproven) {
-    if (!doubted.contains(loop)) env_.send(loop, wire::LargeProbe{std::string(kPaddingBytes, ' ')});
+    const bool sends = !doubted.contains(loop);
+    if (sends) env_.send(loop, wire::LargeProbe{std::string(kPaddingBytes, ' ')});
+    if (unsigned& rounds = fellows_[loop].rounds; sends || rounds > 0) ++rounds;
   }
-  std::erase_if(unproven, [this](Address loop) { return ++fellows_[loop].rounds < kRoundsToFail; });
+  std::erase_if(unproven, [this](Address loop) { return fellows_[loop].rounds < kRoundsToFail; });
   fail_ = span_nodes(unproven);
 }
 

@@ -31,8 +31,10 @@ class LargeProbes {
     Time heard_at{};
     bool awaits_small = false;
     bool awaits_large = false;
-    unsigned rounds = 0;  // Without an answer to a large one.
+    unsigned rounds = 0;  // Since a large one was sent, in which it was heard all along and didn't answer.
   };
+
+  bool is_heard(const Fellow& fellow) const;
 
   Env& env_;
   std::map<Address, Fellow> fellows_;

@@ -169,6 +169,32 @@ TEST_P(NodeThatSendsNoLargePackets, LeadsNothingWhileItsConnectionsAreStuck) {
   expect_it_named_and_avoided(1h);
 }
 
+// A connection to a paused peer times out once its buffers are full, and takes the large probes with it.
+TEST_P(NodeThatSendsNoLargePackets, IsNotOneWhosePeersArePausedInTurn) {
+  Host& sound = cluster.storage(0).host();
+  std::map<const Host*, Time> paused_at;
+  network().add_filter([&](const Host& from, const Host& to, const Message&) {
+    if (&from != &sound || !to.paused() || cluster.world().now() - paused_at[&to] < 1s)
+      return Treatment::kDeliver;
+    cluster.world().scheduler().after(1ms, [&sound, peer = to.address()] { sound.hint_lost(peer); });
+    return Treatment::kDrop;
+  });
+  Random random(cluster.options().seed);
+  std::array<Time, 2> changes_at{};
+  for (const Time end = cluster.world().now() + 800s; cluster.world().now() < end; cluster.run_for(100ms)) {
+    for (size_t peer = 0; peer < changes_at.size(); ++peer) {
+      const Time now = cluster.world().now();
+      if (now < changes_at[peer]) continue;
+      const Node& node = cluster.storage(peer + 1);
+      const bool wakes = node.host().paused();
+      wakes ? node.resume() : node.pause();
+      paused_at[&node.host()] = now;
+      changes_at[peer] = now + (wakes ? random.between(0s, 200ms) : random.between(300ms, 2s));
+    }
+    ASSERT_THAT(status().additions.mistakes, IsEmpty());
+  }
+}
+
 void NodeThatSendsNoLargePackets::expect_it_named_and_avoided(Duration timeout) {
   Host& choked = cluster.storage(0).host();
   std::map<Address, Time> stuck_until;
