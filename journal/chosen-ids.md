@@ -66,4 +66,4 @@ Now the engine asks each further tag's primary, with the home tag and the ID and
 
 ## Whether a trimmed tag was a workflow's
 Two answers depend on that: whether a plain signal comes too late, and whether `context.start` may say that the ID had run. An input left a marker for it, but only in a cluster that had never forgotten a tag.
-Now every input and every result does. Where a forgetting has taken even that, `context.start` returns `None`. Making it exact [was tried, and gave wrong answers](bugs/workflows.md#inner-start-after-a-forgetting-does-nothing).
+Now every input and every result does. Where a forgetting has taken even that, `context.start` raises `StartInDoubt`. Making it exact [was tried, and gave wrong answers](bugs/workflows.md#inner-start-after-a-forgetting-does-nothing).

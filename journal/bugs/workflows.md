@@ -765,9 +765,17 @@ Otherwise its deferred steps go on once the workflow has begun 1,000 more operat
 
 An exact rule needs a lookup of the tag and of its hold for each marker that is forgotten, on every replica. It would still leave all upgraded clusters as they are.
 
-**Fix.** See [chosen-ids](../chosen-ids.md).
+**Fix:** The shard says when it [can't tell](../chosen-ids.md#whether-a-trimmed-tag-was-a-workflows), and the call then raises `StartInDoubt`. That isn't terminal, so the workflow shows the error and waits for code that catches it, or for a cancel. The outcome is recorded, so every run sees it, and older histories replay their false.
 
-**Test:** The case of this name. `InnerStarts.ATagThatHasRunIsNotCalledNewThoughOnlyAHoldKeptItThroughAForgetting` shows what the attempt broke.
+| other way | why not |
+| --- | --- |
+| Return `None` | It was built first. Code that ignores the answer, or tests it for truth, still loses a workflow in silence. |
+| A `TerminalError` | It refunds the order of every returning customer, and no deploy takes that back. |
+| An option that says what to do | Catching the error does the same, and can also start another ID. |
+
+**Cost:** In a cluster that is older than 0.5.0, or that forgot tags under 0.5.0, a repeated start of an ID that ended before the upgrade now waits for such code too. A released SDK still returns false.
+
+**Test:** The case of this name, which now also fails for a silent `None`, and `test_a_start_in_doubt_holds_its_workflow_until_its_code_decides`. `InnerStarts.ATagThatHasRunIsNotCalledNewThoughOnlyAHoldKeptItThroughAForgetting` shows what the attempt broke.
 
 ## inner-start-of-a-trimmed-tag-does-nothing
 

@@ -39,6 +39,16 @@ class AfterAForgetting(Starts):
         self.run_and_name_later(ended := f"{id}/ended")
         self.trim()
         # The index may or may not still show what the forgetting has passed.
-        for other, results in (outlived, [False, None]), (named, [None]), (ended, [False]):
-            self.begin_with(f"{other}/order", "starter", other)
+        for other, results in (outlived, [False, [True]]), (named, [[True]]), (ended, [False]):
+            self.begin_with(f"{other}/order", "starter", other, code=1)
             self.assertIn(workflow.result(self.client, f"{other}/order", timeout=0), results)
+
+    @story()
+    def test_a_start_in_doubt_holds_its_workflow_until_its_code_decides(self, id):
+        self.client.trim(self.client.append("filler", "").seq + 1, forget=True, wait=True)
+        self.client.append("order", "placed", also=[named := f"{id}/named"])
+        self.trim()
+        self.assertIn("StartInDoubt", self.begin_with(id, "starter", named, status=500)["text"])
+        self.assertNotIn("result", self.ids(id))
+        self.call(id, "starter", code=1)
+        self.assert_ends(id, result=[True])

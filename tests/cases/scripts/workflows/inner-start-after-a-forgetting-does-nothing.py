@@ -1,10 +1,11 @@
 """The cluster has once forgotten tags. A record names a shipment as a further tag, and a trim passes. Then an
-order starts that shipment for the first time. Right: it runs, or the order isn't told that it had been
-started. --control: nothing was ever forgotten.
+order starts that shipment for the first time. Right: it runs, or the order shows an error that names
+it. --control: nothing was ever forgotten.
 """
 
 from kit.case import CONTROL, given, until, verdict
 from kit.workflows import World
+from metalog import workflow
 
 SOURCE = """
 async def order(context, shipment):
@@ -18,5 +19,6 @@ with World() as w:
     w.client.append("orders", "placed", also=[shipment := "py/ship/1"])
     w.trim()
     w.start(id := "py/order/1", shipment)
-    given(ended := until(lambda: w.has_ended(id), 30), w.describe(id))
-    verdict(ended.result is not False, f"the order has {w.describe(id)}")
+    given(until(lambda: w.has_ended(id) or workflow.show(w.client, id).error, 30), w.describe(id))
+    status = workflow.show(w.client, id)
+    verdict(status.result is True or shipment in (status.error or ""), f"the order has {w.describe(id)}")

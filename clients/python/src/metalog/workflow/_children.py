@@ -8,7 +8,7 @@ from ..values import Entry
 from ._cluster_keys import has_own_key
 from ._code_check import CodeCheck
 from ._entries import FORMAT_6, START, log
-from ._errors import TerminalError
+from ._errors import StartInDoubt, TerminalError
 from ._history import History
 from ._interruption import Interruption
 from ._io import Io
@@ -26,6 +26,15 @@ def _note_of(history: History, child: str) -> str:
     key = history.key_of(f"child/{child}")
     start = history.get(f"start/{key}")
     return CHILD_PREFIX + ((start and start.text("nonce")) or key)
+
+
+def answer_of_start(child: str, recorded: bool | None) -> bool:
+    if recorded is None:
+        raise StartInDoubt(
+            f"{child} has lost records, so it can't be started, and it is unknown whether it has run: "
+            "catch StartInDoubt, and go on without it or start another ID"
+        )
+    return recorded
 
 
 class Start(Step):
@@ -102,10 +111,10 @@ class Start(Step):
             except Trimmed as error:
                 if self._awaited:
                     raise TerminalError(error.message) from None
-                log.warning("%r has started nothing: %r", self._history.tag, error.message)
                 # The shard refuses a start so only if it doesn't know that the tag has run.
                 if refusals and isinstance(refusals[-1], Trimmed):
                     return None
+                log.warning("%r has started nothing: %r", self._history.tag, error.message)
         if self._awaited and not started:
             raise TerminalError(f"{self._child} had already been started, so it can't be a child")
         return started
