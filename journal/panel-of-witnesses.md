@@ -95,11 +95,10 @@ Twins, the handover and the rule for blank sets beyond f aren't modelled. An ear
 - If a whole set dies just as all sequencers restart, nothing serves until it returns or is excused.
 - If every set has lost more than f for good, the rebuilt shards take appends only once the dead nodes are removed. Before, that needed no operator. Letting the rebuild count as a removal was rejected: nodes that were only cut off could come back, and elect sequencers that have lost it.
 - A number can still be reused if every sequencer loses it, one witness silently has an old disk, and the other that has it is late.
-- A loss of more than about 7 kB of entries stops the cluster. So can a smaller one that has the witnesses' own registrations: a registered witness takes its end from the metalog, and if that is ahead of what it was sent, it drops its entries.
-  That stopped 2 of 15,000 seeds, with no wrong answer, so random runs now leave such losses out. A witness that also took earlier entries which chain to its own would mend them. That isn't built.
+- A loss of more than about 7 kB of entries stops the cluster. So does one that ends in commands which were committed while no set answered, if a storage node has followed them.
 
 ## A later sweep, and the cost
-Four of the 65,000 seeds from 7000000 failed at 2c862df1 (simulated). Seeds 7007096, 7050322 and 7058160 stop, because a storage node has seen entries that every sequencer lacks. In 7045075 a published entry doesn't continue the hash chain, after an election by all: [an emptied witness had counted](bugs/ordering.md#an-emptied-witness-counts-before-the-first-cut).
+Four of the 65,000 seeds from 7000000 failed at 2c862df1 (simulated). Seeds 7007096, 7050322 and 7058160 stopped, because [the witnesses' entries had a gap](bugs/ordering.md#witnesses-keep-entries-with-a-gap). In 7045075 a published entry doesn't continue the hash chain, after an election by all: [an emptied witness had counted](bugs/ordering.md#an-emptied-witness-counts-before-the-first-cut).
 
 That commit ran by turns with f3eb1ba7 on 32 cores, with the commands of `docs/performance.md` (measured).
 

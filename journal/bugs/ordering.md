@@ -14,6 +14,34 @@
 
 **Test:** `LostChunksAfterRecords.AreNotJudgedByAnEmptiedWitness`, and `witnesses.pml` fails with the exception (`WITHOUT_BLANKS_AT_FIRST`).
 
+## a-witness-is-emptied-during-an-election
+
+**A witness that was emptied during an election took its answer back**
+
+**Found by:** a model acting as a tester, by reading the election.
+
+**How it showed:** The sequencers had lost more than witnesses keep, and the election rightly stopped. The witness that had objected was then wiped, and the election went on and gave numbers out again.
+
+**Cause:** Its first answer made it count, and its second replaced the end that it had told.
+
+**Fix:** The candidate keeps the newest end that each witness has told it.
+
+**Test:** `LostChunks.AreNotJudgedByAWitnessThatIsEmptiedDuringTheElection`.
+
+## witnesses-keep-entries-with-a-gap
+
+**Witnesses couldn't mend a small loss, since their entries began after it**
+
+**Found by:** the simulator's seeds 7007096, 7050322 and 7058160, and earlier by losses that had a witness's registration, which the random runs had left out since.
+
+**How it showed:** Every sequencer lost a few entries, and no leader came: "a storage node has seen entries that every sequencer lacks".
+
+**Cause:** A witness that had missed a committed entry took the next one, and dropped all before it. Its answer looked whole, so the leader never sent the rest. In the first seed the leader couldn't have: it had restarted, and its checkpoint had no committed entry.
+
+**Fix:** A witness takes entries only if they continue its own, or if the leader says that it has sent all that a witness keeps. Every repeat is of that kind. A sequencer's checkpoint keeps as many committed entries, and so does one that is sent a snapshot. The random runs lose registrations again.
+
+**Test:** `LostChunks.AreMendedThoughEachWitnessMissedOneOfThem`, `.AreMendedThoughTheyRegisterTheWitnesses` and `LostCheckpoints.*`.
+
 ## bad-sectors-on-every-sequencer
 
 **Different bad sectors on every sequencer stopped the cluster**

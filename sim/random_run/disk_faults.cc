@@ -99,33 +99,22 @@ void Faults::lose_newest_entries() {
   std::ranges::copy_if(cluster_.hosts(Role::kStorage), std::back_inserter(late),
                        [&](const Host* /*any*/) { return random_.chance(share); });
   if (!late.empty()) obstruct({{.types = {wire::Keep::kType}, .to = late}});
-  lose_entries_at_a_cut(disks, registered_storage(), cluster_.state().index(),
-                        cluster_.world().now() + longest_);
+  lose_entries_at_a_cut(disks, cluster_.state().index(), cluster_.world().now() + longest_);
 }
 
-std::vector<BootId> Faults::registered_storage() {
-  std::vector<BootId> boots;
-  for (const Host* host : cluster_.hosts(Role::kStorage))
-    boots.push_back(cluster_.state().boot_of(host->address()));
-  return boots;
-}
-
-// A command after the last cut could be lost, and so could more entries than witnesses keep. One that has
-// just been registered may keep none from before that.
-void Faults::lose_entries_at_a_cut(const std::map<Host*, Folder>& disks, const std::vector<BootId>& boots,
-                                   MetaIndex since, Time give_up_at) {
+// A command after the last cut could be lost, and so could more entries than witnesses keep.
+void Faults::lose_entries_at_a_cut(const std::map<Host*, Folder>& disks, MetaIndex since, Time give_up_at) {
   const uint64_t most_entries = std::min<uint64_t>(40, cluster_.options().snapshot_every_entries);
   const MetaIndex newest = cluster_.state().index();
-  if (healed_ || cluster_.world().now() >= give_up_at || newest > since + most_entries ||
-      registered_storage() != boots)
+  if (healed_ || cluster_.world().now() >= give_up_at || newest > since + most_entries)
     return budget_.stop_relying_on_witnesses();
   const auto is_ahead = [&](const Host* host) {
     return host->up() && host->metric("sequencer_commit_index") > static_cast<double>(newest.value);
   };
   if (newest == since || newest != cluster_.watcher().last_cut() || random_.chance(0.5) ||
       std::ranges::any_of(cluster_.hosts(Role::kSequencer), is_ahead)) {
-    return cluster_.world().scheduler().after(
-        any_scale(random_, 50us, 1ms), [=, this] { lose_entries_at_a_cut(disks, boots, since, give_up_at); });
+    return cluster_.world().scheduler().after(any_scale(random_, 50us, 1ms),
+                                              [=, this] { lose_entries_at_a_cut(disks, since, give_up_at); });
   }
   const double share = one_of(random_, {0.0, 0.5, 1.0, 1.0});
   for (const Node& node : cluster_.nodes()) {

@@ -59,9 +59,7 @@ class Faults {
   Node& any_node_with_disk();
   // `is_silent`: the node may not notice.
   Node* node_to_damage(bool is_silent = true);
-  std::vector<BootId> registered_storage();
-  void lose_entries_at_a_cut(const std::map<Host*, Folder>& disks, const std::vector<BootId>& boots,
-                             MetaIndex since, Time give_up_at);
+  void lose_entries_at_a_cut(const std::map<Host*, Folder>& disks, MetaIndex since, Time give_up_at);
   void trace(const char* fault, const Node& node);
   void boot_later(const Node& node);
   void obstruct(std::vector<Match> matches);

@@ -24,6 +24,7 @@ struct Keep {
   MetaIndex commit;
   MetaIndex first;
   std::vector<Bytes> entries;
+  bool is_whole = false;  // They reach as far back as a witness keeps entries, or as the leader has them.
 };
 
 // The witness has synced this end, and every entry before it that the leader hadn't committed. It goes back

@@ -56,7 +56,7 @@ void Keeper::keep(Address way, const wire::Keep& keep) {
   size_t staying = replaced < entries.size() ? entries.size() - replaced : 0;
   if (staying > 0 && !verify_entry(keep.entries.front(), header_of(entries[staying - 1]).hash)) staying = 0;
   // It has missed some that no sequencer may have after a power cut. The leader will send them again.
-  if (keep.first.value > keep.commit.value + 1 + staying) return;
+  if (!keep.is_whole && (staying == 0 || keep.first.value > keep.commit.value + 1 + staying)) return;
   entries.resize(staying);
   entries.insert(entries.end(), keep.entries.begin(), keep.entries.end());
 

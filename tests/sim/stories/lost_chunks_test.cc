@@ -277,6 +277,77 @@ TEST_F(LostChunks, StopTheClusterIfTheyAreMoreThanWitnessesKeep) {
   expect_every_number_to_be_kept();
 }
 
+// The next entry reaches that witness before the leader has repeated the one that it missed.
+TEST_F(LostChunks, AreMendedThoughEachWitnessMissedOneOfThem) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options = {};
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    const size_t stall = stall_witnesses(node->loops);
+    acknowledge(tag, "missed by " + node->member.name);
+    network().remove_filter(stall);
+    acknowledge(tag, "kept by " + node->member.name);
+    cluster.run_for(100ms);
+  }
+  acknowledge(tag, "last");
+  lose_chunks_and_power();
+  expect_every_number_to_be_kept();
+}
+
+TEST_F(LostChunks, AreMendedThoughTheyRegisterTheWitnesses) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options = {};
+  acknowledge(tag, "earlier");
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    const size_t stall = stall_witnesses(node->loops);
+    const BootId boot = cluster.state().boot_of(node->member.address());
+    node->restart();
+    cluster.run_until("its registration",
+                      [&] { return cluster.state().boot_of(node->member.address()) != boot; });
+    network().remove_filter(stall);
+    ASSERT_TRUE(cluster.settle());
+  }
+  acknowledge(tag, "last");
+  lose_chunks_and_power();
+  expect_every_number_to_be_kept();
+}
+
+struct LostCheckpoints : Story {
+  LostCheckpoints() : Story({.snapshot_every_entries = 60}) {}
+};
+
+// Commands need no witness while none answers, so the leader that sends them has only its checkpoint.
+TEST_F(LostCheckpoints, AreMendedThoughTheWitnessesMissedTheirLastEntries) {
+  while (cluster.state().index() < MetaIndex(50)) append(tag, text(cluster.state().index()));
+  trim(SeqNum(2));  // So that the sequencers write down that the last cut is committed.
+  std::map<Host*, Folder> old;
+  for (Host* host : cluster.hosts(Role::kSequencer)) old[host] = host->disk().backup();
+  const size_t stall = cluster.drop({.types = {wire::Keep::kType}});
+  for (int round = 0; round < 3; ++round) {
+    for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
+    cluster.run_for(500ms);
+  }
+  network().remove_filter(stall);
+  const SeqNum last = append(tag, "last");
+  for (const auto& [host, folder] : old) host->power_loss();
+  cluster.run_for(10ms);
+  for (const auto& [host, folder] : old) {
+    host->disk().restore(folder);
+    host->boot();
+  }
+  EXPECT_EQ(append(tag, "next"), last + 1);
+}
+
+TEST_F(LostChunks, AreNotJudgedByAWitnessThatIsEmptiedDuringTheElection) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->disk().options = {};
+  cluster.storage(0).crash();
+  for (int i = 0; i < 400; ++i) acknowledge(tag, text(i));
+  lose_chunks_and_power(cluster.storage(2).loops);
+  expect_no_service("has seen entries that every sequencer lacks");
+  cluster.storage(1).wipe();
+  cluster.storage(1).boot();
+  cluster.run_for(5s);
+  const Answer answer = engine(0).call(append_of(tag, "new"), 5s);
+  EXPECT_FALSE(answer.ok()) << "it has the number " << answer.seq.value;
+}
+
 struct LostChunksOfOneWitness : LostChunks {
   LostChunksOfOneWitness() : LostChunks({.f = 0, .sequencers = 1, .storage_nodes = 1, .shards = 1}) {}
 };

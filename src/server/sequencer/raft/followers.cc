@@ -118,7 +118,7 @@ void Followers::send_snapshot(Follower& follower) {
               Snapshot{log_.term(), snapshot.size(), offset, Bytes(snapshot).substr(offset, kMaxAppendBytes),
                        log_.committed().lineage()});
   }
-  follower.sent = log_.commit();
+  follower.sent = log_.reach_back(log_.commit());
   follower.snapshot_at = clock_.now() + kSnapshotInterval;
 }
 

@@ -55,6 +55,7 @@ void Raft::on_append(Address from, const AppendEntries& append) {
     resend_after_ = log_.commit();
     return;
   }
+  log_.put_earlier(append.previous + 1, append.entries);
   MetaIndex index = append.previous;
   for (const Bytes entry : append.entries) {
     if (++index <= log_.base()) continue;

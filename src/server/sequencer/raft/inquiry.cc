@@ -44,6 +44,8 @@ void Inquiry::on_answer(Address loop, const wire::TellKept& tell) {
   // A log with no cut is no reason to trust a blank one: the sequencers may have lost the first ones.
   witness.counts |= !tell.is_blank;
   witness.era = std::max(witness.era, tell.era);
+  // Its disk may have been emptied since an answer that counted.
+  if (tell.end < witness.end) return;
   witness.end = tell.end;
   witness.entries.assign(tell.entries.begin(), tell.entries.end());
 }

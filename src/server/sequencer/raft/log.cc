@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "common/wire/panel.h"
+
 namespace metalog::raft {
 namespace {
 
@@ -15,7 +17,7 @@ struct Body {
   Bytes snapshot;  // Only in a checkpoint.
   MetaIndex commit;
   MetaIndex first;
-  std::vector<Bytes> entries;  // These replace the log from `first` on.
+  std::vector<Bytes> entries;  // These replace the log from `first` on. A snapshot may cover some.
 };
 
 // Then the salvage refuses any log that lacks an entry of the earlier chunks.
@@ -89,11 +91,14 @@ Status Log::replay(Bytes bytes) {
     Result<State> state = State::from_snapshot(body->snapshot, release_);
     if (!state) return state.failure();
     install(std::move(*state));
+    put_earlier(body->first, body->entries);
+  } else if (body->first <= commit()) {
+    return unfit;
   }
-  if (body->first <= commit() || body->first > last() + 1) return unfit;
+  if (body->first > last() + 1) return unfit;
   MetaIndex index = body->first;
   for (const Bytes entry : body->entries) {
-    if (!put(index, entry)) return unfit;
+    if (index > commit() && !put(index, entry)) return unfit;
     ++index;
   }
   while (commit() < std::min(body->commit, last())) {
@@ -178,6 +183,25 @@ void Log::install(State state) {
   entry_bytes_ = 0;
 }
 
+void Log::put_earlier(MetaIndex first, std::span<const Bytes> entries) {
+  for (; base_ > first && base_ - first < entries.size(); base_ = base_ - 1) {
+    const Bytes entry = entries[base_ - first];
+    const Bytes before = entries[base_ - first - 1];
+    if (before.size() <= kEntryHeaderBytes) return;
+    const std::optional<EntryHeader> header = verify_entry(entry, header_of(before).hash);
+    if (!header || header->hash != base_hash_ || is_abridged(entry)) return;
+    entries_.emplace_front(entry);
+    entry_bytes_ += entry.size();
+    base_hash_ = header_of(before).hash;
+  }
+}
+
+MetaIndex Log::reach_back(MetaIndex index) const {
+  for (size_t size_bytes = 0; index > base_ && size_bytes < wire::kWitnessedBytes; index = index - 1)
+    size_bytes += at(index).size();
+  return index;
+}
+
 void Log::forget_writes_after(MetaIndex index) {
   written_.last = std::min(written_.last, index);
   durable_.last = std::min(durable_.last, index);
@@ -208,6 +232,7 @@ void Log::flush() {
   const std::string snapshot = checkpoint ? committed_.snapshot() : "";
   if (checkpoint) checkpoint_ = commit();
   Body body{term_, snapshot, commit(), (checkpoint ? commit() : written_.last) + 1};
+  if (checkpoint && committed_.version() >= kThirdClusterVersion) body.first = reach_back(commit()) + 1;
   for (MetaIndex index = body.first; index <= last(); ++index) body.entries.push_back(at(index));
   written_ = {term_, last()};
   written_commits_term_ = committed_.term();

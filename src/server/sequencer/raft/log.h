@@ -51,6 +51,8 @@ class Log {
   }
   uint64_t hash_at(MetaIndex index) const { return index == base_ ? base_hash_ : header_of(at(index)).hash; }
   Term last_term() const { return entries_.empty() ? committed_.term() : header_of(entries_.back()).term; }
+  // The index after which the entries up to this one are as many as a witness keeps, or else the base.
+  MetaIndex reach_back(MetaIndex index) const;
   const State& committed() const { return committed_; }
   // The State after the last entry, committed or not.
   Result<State> tip() const;
@@ -69,6 +71,9 @@ class Log {
   Status commit_next();
   // Replaces everything by a State that is further on.
   void install(State state);
+  // Lowers the base by those of these entries that lead up to it, so that a leader has them for its
+  // witnesses. The first gives only its hash.
+  void put_earlier(MetaIndex first, std::span<const Bytes> entries);
 
   void flush();
   bool writing() const { return !in_flight_.empty(); }

@@ -200,15 +200,17 @@ Time Panel::send_to(Address loop, Witness& witness, MetaIndex last) {
   }
   if (is_due && witness.owes_answer) {
     ++witness.repeats;
-    // By the second repeat it may have restarted, and then it needs the earlier entries again.
-    witness.sent = witness.repeats > 1 ? MetaIndex() : std::min(witness.kept, log_.commit());
+    // It may have restarted or missed some, and then it needs the earlier entries again.
+    witness.sent = MetaIndex();
   }
 
   wire::Keep keep{env_.self, loop, log_.committed().panel().history, log_.commit()};
-  if (const MetaIndex known = std::max(witness.sent, log_.base()); last > known) {
-    keep.first = std::max(known, std::min(log_.commit(), last - 1)) + 1;
-    for (size_t size_bytes = 0; keep.first > known + 1 && size_bytes < wire::kWitnessedBytes;)
-      size_bytes += log_.at(keep.first = keep.first - 1).size();
+  if (last > std::max(witness.sent, log_.base())) {
+    keep.first = witness.sent + 1;
+    if (const MetaIndex settled = std::min(log_.commit(), last - 1); witness.sent < settled) {
+      keep.first = std::max(witness.sent, log_.reach_back(settled)) + 1;
+      keep.is_whole = keep.first > witness.sent + 1 || witness.sent <= log_.base();
+    }
     for (MetaIndex index = keep.first; index <= last; ++index) keep.entries.push_back(log_.at(index));
     witness.sent = last;
     env_.frames.hurry(loop);
