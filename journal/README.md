@@ -122,7 +122,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [full-size](full-size.md): The bottlenecks on the way to 600 engines.
 - [doors](doors.md): Gateways, which thin the mesh between relays and storage.
 - [hubs](hubs.md): A tree between the relays and the sequencers.
-- [grid](grid.md): Partner relays, which bound the peers of relays and storage loops.
+- [grid](grid.md): Partner relays, which bounded the peers of relays and storage loops, and have been deleted.
 - [hot-fetches-at-relays](hot-fetches-at-relays.md): Merging the reads of a hot tag at a relay.
 - [going-past-relays](going-past-relays.md): When engines may bypass a silent relay.
 - [searching-for-collapses](searching-for-collapses.md): Finding states in which a cluster keeps itself overloaded.

@@ -1,5 +1,8 @@
 # A grid of relays
 
+**The grid has been deleted.** It began above 96 groups of replicas, no run on real machines needed it, and only simulations showed a gain. bac6c933 is the last commit that has it.
+`Route::partner` stays on the wire. A relay ignores it and writes to the gateway itself, and the echo keeps an engine of 0.5.0 content. A relay of 0.5.0 that writes to a newer partner gets no answer, so its engines leave that partner as they would a dead one (reasoned).
+
 ## The problem
 With [gateways](doors.md) and [hubs](hubs.md), one thing still grew with the cluster: a relay wrote to a gateway of every group, and a gateway heard from a third of all relays. At 240 racks that was 114 and 78 peers (simulated).
 Their frames were bounded already, so each connection's got rarer. With 160 gateways a request waited two round trips for its frame.

@@ -98,7 +98,7 @@ These variants gained nothing beyond a standard error of 4 to 5%, and none was k
 | half the frames between engines and sequencers | −7% | |
 | reports go straight to the leader | −2% | |
 
-So on neither cluster did reports gain clearly by riding through engines, and that rule could probably go.
+So on neither cluster did reports gain clearly by riding through engines, so that rule is gone. bac6c933 is the last commit that has it. Engines still pass on the reports of 0.5.0, whose storage loops would otherwise wait for their heartbeats during an upgrade.
 
 ### Faults
 Each ran once, and recorded one tag in 200. **No history had a breach.** The first was a closed loop with three sequencers. The others had five, and were offered 600,000 steps a second, with at most 288,000 functions.

@@ -183,8 +183,6 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--frames-of-reports", options.tuning.frames_of_reports)->check(CLI::PositiveNumber);
   app.add_option("--gateways-from-relays", options.tuning.gateways_from_relays);
-  app.add_option("--peers-without-grid", options.tuning.most_peers_without_grid, "The most of a relay");
-  app.add_option("--peers-in-grid", options.tuning.peers_in_grid)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   options.round_trip = round_trip_us * 1us;
   options.frame_cost = frame_ns * 1ns;

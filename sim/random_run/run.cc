@@ -84,8 +84,6 @@ ClusterOptions draw_cluster(Random& random) {
   }
   if (options.relays > 1 && options.seed / 512 % 3 == 0) {
     options.relays += (2 + options.seed / 2048 % 2) * full_replica_count(options.f);
-    options.tuning.most_peers_without_grid = 1;
-    options.tuning.peers_in_grid = 1 + options.seed / 4096 % 2;
   }
   return options;
 }

@@ -1,1 +1,1 @@
-metalog_test(traffic metalog_engine metalog_simscale LONG "Growth.InAGrid*")
+metalog_test(traffic metalog_engine metalog_simscale)

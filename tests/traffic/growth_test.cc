@@ -7,7 +7,6 @@ namespace metalog::sim {
 namespace {
 
 constexpr uint32_t kFanOut = 6;
-constexpr size_t kPeersInGrid = 8;
 constexpr size_t kOtherSequencers = 4;
 constexpr size_t kWitnesses = 9;
 
@@ -48,57 +47,6 @@ TEST(Growth, NobodyGoesPastTheHubsWhileNodesAreLostOrComeBack) {
     }
   }
   EXPECT_THAT(run.cluster().evidence().problems(), testing::IsEmpty());
-}
-
-// The most that any node of each role has had, in calm and through each fault and its end.
-struct Busiest {
-  std::array<Usage, kRoles> calm{};
-  std::array<Usage, kRoles> in_faults{};
-};
-
-Busiest busiest_in_a_grid(size_t racks) {
-  ScaleOptions options = shape(racks);
-  options.steps_per_second_in_rack = 100;
-  options.tuning.most_peers_without_grid = options.tuning.peers_in_grid = kPeersInGrid;
-  ScaleRun run(options);
-  run.run_for(300ms);
-  Busiest busiest{run.run_for(200ms).busiest};
-  const auto watch = [&] {
-    const Window window = run.run_for(300ms);
-    for (size_t role = 0; role < kRoles; ++role) {
-      Usage& most = busiest.in_faults[role];
-      most.packets = std::max(most.packets, window.busiest[role].packets);
-      most.peers = std::max(most.peers, window.busiest[role].peers);
-    }
-  };
-  for (const std::vector<Node*>& victims : {{run.cluster().leader()}, {run.hubs().front()}, run.a_third()}) {
-    for (const Node* victim : victims) victim->host().options.link.packets_per_second /= 8;
-    watch();
-    for (const Node* victim : victims) victim->host().options.link = options.link;
-    for (const auto action : {&Node::power_loss, &Node::boot}) {
-      for (const Node* victim : victims) (victim->*action)();
-      watch();
-    }
-  }
-  EXPECT_THAT(run.cluster().evidence().problems(), testing::IsEmpty());
-  return busiest;
-}
-
-TEST(Growth, InAGridTwiceTheRacksGiveNoRoleManyMorePeersOrFrames) {
-  const Busiest few = busiest_in_a_grid(24);
-  const Busiest many = busiest_in_a_grid(48);
-  for (const Role role : {Role::kSequencer, Role::kRelay, Role::kStorage}) {
-    const auto index = static_cast<size_t>(role);
-    EXPECT_LE(many.calm[index].packets, few.calm[index].packets * 3 / 2) << index;
-    EXPECT_LE(many.in_faults[index].packets, few.in_faults[index].packets * 3 / 2) << index;
-    EXPECT_LE(many.calm[index].peers, few.calm[index].peers * 3 / 2) << index;
-    // A relay may then write to every loop of its column, and try four partners in each column or be tried.
-    constexpr size_t kColumns = 32 / kPeersInGrid;
-    const size_t of_relay = 4 * kPeersInGrid + 8 * kColumns + size_t{3} * kFanOut;
-    EXPECT_LE(many.in_faults[index].peers,
-              role == Role::kRelay ? of_relay : few.in_faults[index].peers * 3 / 2)
-        << index;
-  }
 }
 
 }  // namespace

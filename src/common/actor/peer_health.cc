@@ -78,10 +78,6 @@ void PeerHealth::excuse(Role role) {
   }
 }
 
-void PeerHealth::excuse(Address address) {
-  if (const auto found = peers_.find(address); found != peers_.end()) found->second.oldest_open = kNever;
-}
-
 bool PeerHealth::on_part(Address address, Time began) {
   if (now_ - began < tuning_.tolerable_queue) return false;
   Time& moved_at = peers_[address].moved_at;

@@ -35,7 +35,6 @@ class PeerHealth {
   void failed(Address peer);
   // The way to this role has changed, so the open questions may be lost through no fault of its peers.
   void excuse(Role role);
-  void excuse(Address peer);
 
   // For drivers. More has come of a message that `began` to arrive then. True if the peer should be sent a
   // Receiving.

@@ -50,10 +50,6 @@ struct Tuning {
   uint32_t fan_out = 24;
   // Fewer relay loops would load the members of a group unevenly, so they write to the primaries.
   uint32_t gateways_from_relays = 6;
-  // Where a relay would have more gateways than the first, or a gateway more relays, the relays form a grid
-  // in which either has about the second. That costs a hop, which in a smaller cluster doesn't pay.
-  uint32_t most_peers_without_grid = 96;
-  uint32_t peers_in_grid = 48;
   uint32_t cuts_in_flight = 6;
   // An append whose answer comes more sequence ranges late than this is sent again, to learn its number.
   uint32_t recent_seq_ranges = 8192;

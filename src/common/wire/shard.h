@@ -29,7 +29,7 @@ struct Route {
   uint64_t token = 0;
   Timestamp sent;
   bool congested = false;  // Set by a loop on the way whose queue is too long because of this sender.
-  // In a grid, the second relay on the way. Beyond the first relay it names that one, for the way back.
+  // Only release 0.5.0 sets it, to name a second relay. Echoing it lets its engines take that one for sound.
   Address partner{};
 };
 

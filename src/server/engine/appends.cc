@@ -227,7 +227,7 @@ void Appends::send(Append& append) {
   const Address path = context_.router.path_to(entrance, append.timeouts);
   if (append.sends > 0 && env.backlog_bytes(path) > kMaxBacklogBytes) return;
   wire::ShardAppend& request = request_;
-  context_.router.fill(request.route, entrance, append.token, append.timeouts);
+  context_.router.fill(request.route, entrance, append.token);
   request.primary = shard.primary;
   request.tenant = append.caller.tenant;
   request.room = append.room;
@@ -614,8 +614,6 @@ void Appends::on_timer(Append& append) {
   context_.feed.expect_entry();  // It may have missed a new epoch.
   PeerHealth& peers = context_.env.peers;
   const Address primary = context_.state().shard(append.shard).primary;
-  const Address entrance = append.timeouts == 0 && append.gateway != Address() ? append.gateway : primary;
-  if (context_.router.lost_in_partner(entrance, append.sent_at)) return send(append);
   const bool moving = peers.is_in_transit(context_.router.path_to(primary, append.timeouts), append.sent_at);
   if (!append.resting &&
       (moving || (!is_stranded(append) && !peers.may_repeat(append.caller.tenant, append.sent_at)))) {

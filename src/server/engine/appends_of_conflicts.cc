@@ -68,7 +68,7 @@ void Appends::ask(Append& append) {
                             .hold = wire::HoldChange::kAsk,
                             .tenant = append.caller.tenant,
                             .tag = key};
-  context_.router.fill(request.route, shard.primary, append.token, append.timeouts);
+  context_.router.fill(request.route, shard.primary, append.token);
   if (shard.epoch != Epoch())
     context_.env.send(context_.router.path_to(shard.primary, append.timeouts), request);
   set_timer(append,

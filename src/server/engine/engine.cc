@@ -67,7 +67,7 @@ class Engine final : public Actor, public LogClock, Feed::Listener {
         });
       case wire::ShardAppendReply::kType:
         return appends_.on_replies(message);
-      case wire::Report::kType:
+      case wire::Report::kType:  // Only release 0.5.0 sends its reports this way.
         if (role_of(from) == Role::kStorage) feed_.pass_up(message);
         return;
       case wire::Forward::kType:

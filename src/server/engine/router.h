@@ -4,7 +4,6 @@
 #include <map>
 
 #include "common/actor/actor.h"
-#include "server/engine/partners.h"
 #include "server/engine/slots.h"
 #include "server/ordering/feed.h"
 #include "server/routing/gateway_watch.h"
@@ -55,10 +54,6 @@ class Router {
   [[nodiscard]] bool poll();
   // Behind a relay, connections to replicas are closed soon after the last call of this.
   void keep_direct_connections();
-  // What was sent to this replica then may be lost in a partner, and through no fault of the replica.
-  bool lost_in_partner(Address replica, Time sent_at) const {
-    return partners_.may_have_lost(replica, sent_at);
-  }
 
   void on_avoid(Address from, wire::AvoidGateways message);
   void on_missed(Address from, wire::MissedGroups message);
@@ -70,12 +65,11 @@ class Router {
   // The replica that the first copy of an append goes to: the primary, or a gateway to it.
   // A request that is late already shouldn't `probe` a suspect.
   Address entrance(ShardId shard, bool may_probe);
-  void fill(wire::Route& route, Address replica, Token token, unsigned timeouts) {
+  void fill(wire::Route& route, Address replica, Token token) {
     route.engine = env_.self;
     route.replica = replica;
     route.token = token;
     route.sent = turn().timestamp;
-    route.partner = partners_.take(replica, timeouts);
   }
   // For a replica's answer.
   Duration timeout(unsigned timeouts) {
@@ -101,7 +95,7 @@ class Router {
     tries.shard = request.shard;
     tries.sent_at = env_.now;
     tries.answer = Tries::Answer::kNone;
-    fill(request.route, tries.replica, token, tries.timeouts);
+    fill(request.route, tries.replica, token);
     request.incarnation = feed_.state().incarnations().current_in_short();
     const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
     if (is_plain) return env_.now + timeout(tries.timeouts) + transfer;
@@ -116,17 +110,14 @@ class Router {
     env_.trace.request("fetch sent", env_.self, request.route.token, env_.now);
     env_.send(path_to(tries.replica, tries.timeouts), request);
     ++fetches_;
-    if (partners_.has_left_any()) give_suspect_a_chance(request);
   }
   // For an answer that a sound replica gives at once. A bundle's are mostly from one, and of one turn.
   void note_answer(const wire::Route& route) {
-    if (route.replica == noted_.replica && route.partner == noted_.partner &&
-        route.sent.micros == noted_.sent.micros && env_.now == noted_at_)
+    if (route.replica == noted_.replica && route.sent.micros == noted_.sent.micros && env_.now == noted_at_)
       return;
     noted_ = route;
     noted_at_ = env_.now;
     peers_.answered(route.replica, route.sent);
-    partners_.note_answer(route);
   }
   // False if the reply only says that the answer will follow.
   [[nodiscard]] bool on_reply(const wire::FetchReply& reply, Tries& tries) {
@@ -190,8 +181,6 @@ class Router {
   bool choose(ShardId id, Tries& tries, bool hot);
   Address first_choice(const ShardState& shard, bool hot);
   Address next_choice(const ShardState& shard, const Tries& tries);
-  void give_suspect_a_chance(wire::Fetch copy);
-  void list_avoided();
   void hang_up_on_replicas();
 
   Env& env_;
@@ -203,10 +192,8 @@ class Router {
   Rack rack_;
   Gateways gateways_;
   GatewayWatch watch_{env_};
-  Partners partners_{env_, peers_};
-  std::map<Address, std::vector<Address>> avoided_by_;
   std::map<Address, Missed> missed_by_;
-  std::vector<Address> avoided_;  // By `relay_` and the partners in use, or else by `watch_`.
+  std::vector<Address> avoided_;  // By `relay_`, or else by `watch_`.
   std::vector<Choice> choices_;   // By shard.
   Time left_relay_at_;
   Time hang_up_at_ = kNever;

@@ -1,6 +1,6 @@
 // A relay's part in appends and fetches. It sorts its engines' requests into a bundle for each storage loop,
 // and the answers into one for each engine. It notes only the large requests that have passed. Storage loops'
-// messages about links ride with those bundles. In a grid it does the same for the other relays of its row.
+// messages about links ride with those bundles.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -20,9 +20,7 @@ class Forwarder {
 
   // False if the message is none of these.
   bool receive(Address from, const Message& message);
-  void lost(Address peer) {
-    erase_if(answers_, [&](const auto& item) { return item.second.from == peer; });
-  }
+  void lost(Address peer) { answered_at_.erase(peer); }
   void poll();
   void describe(Health& health) const;
 
@@ -33,31 +31,25 @@ class Forwarder {
     std::string id;
   };
 
-  struct Answer {
-    Address from{};  // The storage loop itself, or a partner.
-    Time at;
-  };
-
   void on_requests(Address from, const Message& message);
   void on_replies(Address from, const Message& message);
   void on_fetch(const wire::Fetch& fetch);
   void pass_forward(Address from, const wire::Forward& forward);
   template <class Request>
-  void put_off(Address asker, const Request& repeat);
+  void put_off(const Request& repeat);
   template <class Request>
   void pass_request(Request request);
   template <class Reply>
-  void pass_reply(Address from, const Reply& reply);
+  void pass_reply(const Reply& reply);
 
   Env& env_;
   Feed& feed_;
   FetchMerger merger_;
   GatewayWatch gateways_{env_};
   LargeRequests large_{env_};
-  std::deque<WaitingFetch> waiting_;                    // For a fence.
-  boost::unordered_flat_map<Address, Answer> answers_;  // The last of each storage loop.
+  std::deque<WaitingFetch> waiting_;                      // For a fence.
+  boost::unordered_flat_map<Address, Time> answered_at_;  // By storage loop.
   uint64_t passed_ = 0;
-  uint64_t passed_for_relays_ = 0;
   uint64_t forwarded_ = 0;
   uint64_t merged_ = 0;
 };

@@ -54,7 +54,6 @@ class FetchMerger {
           upto(fetch.upto),
           min_through(fetch.min_through),
           replica(fetch.route.replica),
-          partner(fetch.route.partner),
           key(fetch.route.engine, fetch.route.token),
           timestamp(fetch.route.sent),
           limit(fetch.limit),
@@ -65,7 +64,7 @@ class FetchMerger {
           follows(fetch.follows) {}
 
     auto question() const {
-      return std::tie(tag, after, upto, min_through, replica, partner, limit, limit_bytes, incarnation, shard,
+      return std::tie(tag, after, upto, min_through, replica, limit, limit_bytes, incarnation, shard,
                       backward, follows);
     }
 
@@ -74,7 +73,6 @@ class FetchMerger {
     SeqNum upto;
     SeqNum min_through;
     Address replica;
-    Address partner;
     Key key;
     wire::Timestamp timestamp;
     uint32_t limit;

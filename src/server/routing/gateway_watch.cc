@@ -30,18 +30,8 @@ std::vector<Address> GatewayWatch::avoided() const {
   return loops;
 }
 
-void GatewayWatch::inform(Address asker) {
-  if (!informed_.insert(asker).second) return;
-  env_.send(asker, wire::AvoidGateways{env_.self, avoided()});
-  if (role_of(asker) != Role::kEngine) return;
-  for (const auto& [partner, passed_on] : of_partners_) env_.send(asker, passed_on);
-}
-
-void GatewayWatch::on_avoid(wire::AvoidGateways message) {
-  wire::AvoidGateways& known = of_partners_[message.relay];
-  if (known.loops != message.loops)
-    erase_if(informed_, [](Address asker) { return role_of(asker) == Role::kEngine; });
-  known = std::move(message);
+void GatewayWatch::inform(Address engine) {
+  if (informed_.insert(engine).second) env_.send(engine, wire::AvoidGateways{env_.self, avoided()});
 }
 
 std::map<Address, double> GatewayWatch::find_full() const {

@@ -26,10 +26,8 @@ class GatewayWatch {
 
   // So many fetches were answered, and so many of those refused or marked.
   void note_answers(Address loop, size_t answers, size_t congested);
-  // Tells an engine or a relay whom to avoid, if it may not know. Call it for each of its bundles.
-  void inform(Address asker);
-  // What a partner avoids is passed on to this relay's engines.
-  void on_avoid(wire::AvoidGateways message);
+  // Tells the engine whom to avoid, if it may not know. Call it for each of its bundles.
+  void inform(Address engine);
   // True if `avoided` may have changed.
   bool poll(const State& state);
   std::vector<Address> avoided() const;
@@ -48,7 +46,6 @@ class GatewayWatch {
   std::map<Address, Answers> answers_;   // In this period.
   std::map<Address, double> were_full_;  // In the last.
   std::map<Address, Time> avoided_until_;
-  std::map<Address, wire::AvoidGateways> of_partners_;
   boost::unordered_flat_set<Address> informed_;
   Time inform_again_at_;  // A message may have been lost.
   Time period_ends_;

@@ -21,7 +21,7 @@ void Gateway::pass_append(Address from, const wire::ShardAppend& append) {
   in_use_until_ = env_.now + kIdleAfter;
 }
 
-bool Gateway::carries_reports(Address asker) const {
+bool Gateway::serves_rack_of(Address asker) const {
   if (role_of(asker) == Role::kRelay) return true;
   const auto way = relay_of_.find(asker);
   return way != relay_of_.end() && way->second == asker;

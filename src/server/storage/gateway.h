@@ -19,7 +19,7 @@ class Gateway {
   void pass_forward(Address from, const wire::Forward& forward);
 
   // Whether it is a relay, or an engine that takes this loop for its own gateway.
-  bool carries_reports(Address asker) const;
+  bool serves_rack_of(Address asker) const;
   // While it is, fetches come to followers as much as to primaries.
   bool in_use() const { return env_.now < in_use_until_; }
   uint64_t passed() const { return passed_; }

@@ -5,7 +5,6 @@
 #include "common/actor/folder_owner.h"
 #include "server/ordering/carrier.h"
 #include "server/routing/gateways.h"
-#include "server/routing/grid.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
 #include "server/storage/custody/custody.h"
@@ -329,8 +328,8 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void on_bundle(Address from, const Message& message) {
-    if (message.type == wire::Fetch::kType && gateway_.carries_reports(from)) {
-      asking_relay_ = from;
+    if (message.type == wire::Fetch::kType && gateway_.serves_rack_of(from)) {
+      if (role_of(from) == Role::kRelay) asking_relay_ = from;
       context_.link_router.note_asker(from);
     }
     if (message.type == wire::Fetch::kType) {
@@ -364,8 +363,6 @@ class Storage final : public Actor, private Feed::Listener {
   // Cuts ride for free on the frames that such a relay sends here anyway.
   bool is_gateway_of(const Member& /*relay*/, Address loop) const {
     const State& state = feed_.state();
-    if (const Grid grid(state, loop, env_.tuning); grid.column_of(env_.self) != grid.own_column())
-      return false;
     const Gateways gateways(state, loop, env_.tuning.gateways_from_relays);
     for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
       if (gateways.to(state.shard(shard)) == env_.self) return true;

@@ -52,22 +52,6 @@ TEST_F(Racks, AnEngineWritesToOneMemberOfEachGroupAndTheRacksLoadAllAlike) {
   for (const auto& [loop, engines] : askers) EXPECT_EQ(engines.size(), kRacks / 3);
 }
 
-TEST_F(Racks, ReportsRideThroughEnginesAndNoAppendDependsOnThat) {
-  network().options.min_delay = 500us;
-  network().options.max_delay = 1ms;
-  size_t passed = 0;
-  const size_t filter =
-      network().add_filter([&](const Host& from, const Host& /*to*/, const Message& message) {
-        if (role_of(from.address()) != Role::kEngine || message.type != wire::Report::kType)
-          return Treatment::kDeliver;
-        ++passed;
-        return Treatment::kDrop;
-      });
-  work(kRacks, 20);
-  network().remove_filter(filter);
-  EXPECT_GT(passed, 0);
-}
-
 TEST_F(Racks, LinksRideThroughEnginesAndNoAppendDependsOnThat) {
   for (const Treatment treatment : {Treatment::kDeliver, Treatment::kDrop}) {
     size_t passed = 0;
