@@ -1,4 +1,5 @@
 // A workflow can't be erased while a restart's copy has its data.
+#include "dispatcher/meddler.h"
 #include "dispatcher/stories.h"
 #include "server/workflows/history/restart.h"
 
@@ -24,6 +25,9 @@ class ErasedRestarts : public Undispatched {
     return *await<std::string>([&](WireLog& log, auto done) {
       dispatcher::restart_workflow(log, {id}, {.new_id = new_id, .force = true}, done);
     });
+  }
+  bool has_input(const std::string& id) {
+    return std::ranges::count(history(id), "input", &client::Record::id) > 0;
   }
   // Gives the refusal.
   std::string try_to_erase(const std::string& id, std::optional<uint64_t> upto = {}) {
@@ -58,6 +62,84 @@ TEST_F(ErasedRestarts, AreFoundByTheirDefaultIdsOnceTheOriginalIsGone) {
   for (const char* id : {"ship/1", "ship/1~2"})
     EXPECT_THAT(try_to_erase(id), HasSubstr("as ship/1~3, ")) << id;
   for (const char* id : {"ship/1~3", "ship/1~2", "ship/1"}) EXPECT_EQ(try_to_erase(id), "") << id;
+}
+
+TEST_F(ErasedRestarts, AreFoundUnderAnyIdOnceTheWorkflowsBetweenAreForgotten) {
+  std::string longest = "ship/1";
+  while (longest.size() < kMaxTagBytes - 1) longest += "é";
+  start_and_fail(longest);
+  fail(restart(longest, "ship/2"));
+  fail(restart("ship/2"));
+  restart("ship/2~2", "ship/3");
+  EXPECT_EQ(list().size(), 1);
+  for (const bool forget : {false, true}) {
+    trim_all(forget);
+    for (const char* id : {longest.c_str(), "ship/2", "ship/2~2"})
+      EXPECT_THAT(try_to_erase(id), HasSubstr("as ship/3, ")) << id;
+  }
+  for (const char* id : {"ship/3", longest.c_str()}) EXPECT_EQ(try_to_erase(id), "") << id;
+}
+
+// The restart stalls before each of its appends in turn, for as long as an erasure takes.
+TEST_F(ErasedRestarts, NeverOutliveAnErasureThatOvertakesThem) {
+  for (int round = 0; round < 10; ++round) {
+    const std::string id = text("ship/", round);
+    start_and_fail(id);
+    Meddler stalling(log());
+    int appends_left = round / 2;
+    stalling.holds_append = [&] { return appends_left-- == 0; };
+    std::optional<client::Reply<std::string>> copy;
+    dispatcher::restart_workflow(stalling, {id}, {.force = true}, [&](const auto& reply) { copy = reply; });
+    cluster.run_until("it stalls", [&] { return stalling.resume || copy; });
+    if (round % 2 == 1) trim_all();
+    const bool is_erased = try_to_erase(id).empty();
+    if (!copy) stalling.resume();
+    cluster.run_until("it ends", [&] { return copy.has_value(); });
+
+    EXPECT_NE(is_erased, copy->ok()) << round;
+    EXPECT_NE(is_erased, has_input(id + "~2")) << round;
+    EXPECT_EQ(try_to_erase(id + "~2"), "") << round;
+    EXPECT_EQ(try_to_erase(id), "") << round;
+  }
+}
+
+TEST_F(ErasedRestarts, AreNamedByAnErasureThatTheyOvertake) {
+  start_and_fail("ship/1");
+  // The erasure passes its checks, and is then held up on its way to the leader.
+  const size_t slow = cluster.drop({.types = {wire::AdminRequest::kType}});
+  const client::Erase erase{.tag = "ship/1", .upto = cluster.state().tail().value};
+  std::optional<client::Reply<std::string>> erased;
+  log().erase(erase, [&](const auto& reply) { erased = reply; });
+  cluster.run_for(200ms);
+  restart("ship/1", "ship/2");
+  cluster.world().network().remove_filter(slow);
+  cluster.run_until("it ends", [&] { return erased.has_value(); });
+
+  const auto repeat = [&] {
+    return await<std::string>([&](WireLog& log, auto done) { log.erase(erase, done); });
+  };
+  for (const auto& reply : {*erased, repeat()}) {
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, HasSubstr("as ship/2, "));
+    EXPECT_EQ(reply.error().outcome, client::Outcome::kUnknown);
+  }
+  EXPECT_EQ(try_to_erase("ship/2"), "");
+  EXPECT_TRUE(repeat());
+}
+
+TEST_F(ErasedRestarts, ThatWereInterruptedCanBeStoppedByAnyRecord) {
+  start_and_fail("ship/1");
+  Meddler failing(log());
+  int copies = 0;  // The first only tries the ID.
+  failing.on_append = [&](Bytes tag) {
+    return tag == "ship/2" && ++copies == 2 ? Meddler::Verdict(client::Error()) : std::nullopt;
+  };
+  EXPECT_FALSE(await<std::string>([&](WireLog& /*log*/, auto done) {
+    dispatcher::restart_workflow(failing, {"ship/1"}, {.new_id = "ship/2", .force = true}, done);
+  }));
+  EXPECT_THAT(try_to_erase("ship/1"), HasSubstr("is being restarted as ship/2."));
+  append({.tag = "ship/2", .id = "any"});
+  EXPECT_EQ(try_to_erase("ship/1"), "");
 }
 
 TEST_F(ErasedRestarts, AreNoOtherWorkflowsWithSuchIds) {

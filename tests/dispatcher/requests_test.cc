@@ -1,53 +1,15 @@
 // Starts and cancels whose appends meet a crash, a trim or a refusal.
+#include "dispatcher/meddler.h"
 #include "dispatcher/stories.h"
 #include "server/workflows/history/restart.h"
 
 namespace metalog::sim {
 namespace {
 
-using client::Callback;
 using client::ErrorCode;
 using client::Hold;
 using client::Outcome;
 using testing::IsEmpty;
-
-// Lets a test answer chosen requests in the engine's place.
-class Meddler final : public dispatcher::Log {
- public:
-  using Verdict = std::optional<client::Error>;
-
-  explicit Meddler(Log& log) : log_(log) {}
-
-  void append(const client::Batch& batch, Callback<client::Appended> done) override {
-    const Verdict error = on_append(batch.tag);
-    if (repeats_appends) log_.append(batch, [](const auto& /*lost*/) {});
-    error ? done(*error) : log_.append(batch, done);
-  }
-  void read(const client::Read& read, Callback<client::Page> done) override {
-    if (holds_later_page && read.upto) {
-      holds_later_page = false;
-      resume = [this, read, done] { log_.read(read, done); };
-      return;
-    }
-    read_error ? done(*read_error) : log_.read(read, done);
-  }
-  void release(const client::Release& release, Callback<std::string> done) override {
-    log_.release(release, done);
-  }
-  void held(const client::ListHeld& list, Callback<client::HeldPage> done) override { log_.held(list, done); }
-  void partitions(Callback<std::string> done) override { log_.partitions(done); }
-  void erasures(uint64_t after, Callback<std::string> done) override { log_.erasures(after, done); }
-  void admin(Bytes command, Callback<std::string> done) override { log_.admin(command, done); }
-
-  std::function<Verdict(Bytes tag)> on_append = [](Bytes /*tag*/) { return Verdict(); };
-  bool holds_later_page = false;  // Of a backward read, until `resume`.
-  std::function<void()> resume;
-  Verdict read_error;
-  bool repeats_appends = false;
-
- private:
-  Log& log_;
-};
 
 class Requests : public Undispatched {
  protected:

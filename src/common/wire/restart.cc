@@ -2,7 +2,9 @@
 
 #include <charconv>
 
+#include "common/base/hash.h"
 #include "common/base/text.h"
+#include "common/wire/record.h"
 
 namespace metalog::wire {
 
@@ -15,6 +17,19 @@ std::string next_copy_after(Bytes copy) {
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
   if (error != std::errc() || end != digits.end()) return first_copy_of(copy);
   return text(copy.substr(0, mark), '~', uint64_t{number} + 1);
+}
+
+std::string restarts_tag_of(Bytes workflow, const std::function<ShardId(Bytes tag)>& home_of) {
+  // Rights and tenants go by prefixes, so it keeps as much of the workflow's ID as it can.
+  constexpr size_t kMostKeptBytes = kMaxTagBytes - 40;
+  size_t kept = std::min(workflow.size(), kMostKeptBytes);
+  while (kept > 0 && kept < workflow.size() && (workflow[kept] & 0xc0) == 0x80) --kept;  // Inside UTF-8.
+  const std::string stem =
+      kept == workflow.size() ? std::string(workflow) : text(workflow.substr(0, kept), hash64(workflow));
+  const ShardId home = home_of(workflow);
+  for (uint32_t number = 0;; ++number) {
+    if (std::string tag = text(stem, "~restarts-", number); home_of(tag) == home) return tag;
+  }
 }
 
 }  // namespace metalog::wire

@@ -1,9 +1,11 @@
 // How a failed workflow and the copy that restarts it name each other. Neither record is a note.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/base/buffer.h"
+#include "common/base/types.h"
 
 namespace metalog::wire {
 
@@ -19,5 +21,10 @@ constexpr bool names_a_restart(Bytes id) { return id.starts_with(kRestartedPrefi
 // The default IDs of a copy: `ship~2` for `ship`, and `ship~3` for `ship~2` if that is a copy itself.
 std::string first_copy_of(Bytes workflow);
 std::string next_copy_after(Bytes copy);
+
+// The held tag that lists a workflow's restarts, and so outlives it. It is in the workflow's shard, so that
+// an erasure needs no other. Each restart adds a record with kRestartedPrefix and `as` before it makes its
+// copy, and one that also has `copied` once it knows whether it has.
+std::string restarts_tag_of(Bytes workflow, const std::function<ShardId(Bytes tag)>& home_of);
 
 }  // namespace metalog::wire

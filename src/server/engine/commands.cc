@@ -22,6 +22,10 @@ bool is_state_of(Bytes tag, const RecordView& record) {
   return record.tag == tag && record.id.starts_with(kStateKind) && !record.data.empty();
 }
 
+bool erases_nothing(const wire::EraseCommand& erase) {
+  return erase.upto == SeqNum() || broken_tag_limit(erase.tag);
+}
+
 // The last record that the command names.
 SeqNum reach_of(const wire::Command& command) {
   if (const auto* trim = std::get_if<wire::TrimCommand>(&command))
@@ -71,8 +75,7 @@ void Commands::enqueue(Command& command) {
 
 void Commands::begin_erasure(Command& command) {
   const auto& erase = std::get<wire::EraseCommand>(command.body);
-  if (erase.upto == SeqNum() || broken_tag_limit(erase.tag) ||
-      context_.state().erasures().covers(context_.hasher()(erase.tag), erase.upto))
+  if (erases_nothing(erase) || context_.state().erasures().covers(context_.hasher()(erase.tag), erase.upto))
     return send(command);
   set_stage(command, Stage::kChecking);
   command.check_upto = erase.upto;
@@ -82,7 +85,7 @@ void Commands::begin_erasure(Command& command) {
 void Commands::on_check(const Check& check) {
   Command* command = slots_.find(check.append);
   if (command == nullptr) return;
-  CHECK(command->stage == Stage::kChecking);
+  CHECK(command->stage == Stage::kChecking || command->stage == Stage::kRechecking);
   command->search ? check_for_copy(*command, check) : check_for_key(*command, check);
 }
 
@@ -103,18 +106,31 @@ void Commands::check_for_key(Command& command, const Check& check) {
   const bool may_have_moved =
       !is_kept && check.last < std::max(check.kept_from, SeqNum(1)) && command.check_upto;
   if (!(is_tombstone(last) || may_follow_state(last) || may_have_moved) || ++command.checks == kMaxChecks)
-    command.search.emplace(std::get<wire::EraseCommand>(command.body).tag);
+    begin_search(command, CopySearch::Scope::kListAndHistory);
   command.check_upto = is_kept ? std::optional(check.last - 1) : std::nullopt;
   to_check_.push_back(command.token);
+}
+
+void Commands::begin_search(Command& command, CopySearch::Scope scope) {
+  command.search.emplace(std::get<wire::EraseCommand>(command.body).tag, scope, [this](Bytes tag) {
+    return context_.state().home_of_slot(slot_of(context_.env.cluster, tag));
+  });
 }
 
 void Commands::check_for_copy(Command& command, const Check& check) {
   CopySearch& search = *command.search;
   search.on_check(check);
   if (!search.is_over()) return to_check_.push_back(command.token);
-  if (search.copy().empty()) return send(command);
-  refuse(command, {wire::ErrorCode::kInvalid, text("the workflow was restarted as ", search.copy(),
-                                                   ", which has a copy of its data. Erase that first")});
+  const bool is_erased = command.stage == Stage::kRechecking;
+  if (search.copy().empty()) return is_erased ? answer(command, command.result) : send(command);
+  const std::string message =
+      search.is_unfinished()
+          ? text("the workflow is being restarted as ", search.copy(), ". Erase that once it has begun. ",
+                 "If the restart was interrupted, repeat it, or stop it by appending any record to that tag")
+          : text("the workflow was restarted as ", search.copy(),
+                 ", which has a copy of its data. Erase that ",
+                 is_erased ? "too, and repeat this erasure" : "first");
+  refuse(command, {wire::ErrorCode::kInvalid, message, {}, is_erased});
 }
 
 // Only the leader answers, so there is no need to know which it is.
@@ -153,7 +169,7 @@ void Commands::close(Command& command) {
 
 void Commands::on_reply(const wire::AdminReply& reply) {
   Command* command = slots_.find(reply.token);
-  if (command == nullptr) return;
+  if (command == nullptr || command->stage == Stage::kRechecking) return;
   if (reply.error) {
     // The leader's lack of room, or an erasure's age, speaks only for the copy that met it.
     const bool maybe_applied = *reply.error == wire::ErrorCode::kUnavailable ||
@@ -161,8 +177,20 @@ void Commands::on_reply(const wire::AdminReply& reply) {
                                (*reply.error == wire::ErrorCode::kConflict && !command->has_one_copy);
     return refuse(*command, {*reply.error, std::string(reply.result), reply.seq, maybe_applied});
   }
-  context_.clients.answer(command->caller, wire::Done{command->caller.request, reply.result});
-  close(*command);
+  const auto* erase = std::get_if<wire::EraseCommand>(&command->body);
+  if (erase == nullptr || erases_nothing(*erase)) return answer(*command, reply.result);
+  // A restart that is listed after this search will see the erasure. A repeat searches too, since the first
+  // call may not have got this far.
+  command->result = reply.result;
+  set_stage(*command, Stage::kRechecking);
+  slots_.set_timer(*command, command->caller.deadline);
+  begin_search(*command, CopySearch::Scope::kList);
+  to_check_.push_back(command->token);
+}
+
+void Commands::answer(Command& command, Bytes result) {
+  context_.clients.answer(command.caller, wire::Done{command.caller.request, result});
+  close(command);
 }
 
 void Commands::refuse(Command& command, const Refusal& refusal) {
@@ -172,7 +200,7 @@ void Commands::refuse(Command& command, const Refusal& refusal) {
 
 void Commands::resend() {
   slots_.for_each([&](Command& command) {
-    if (command.was_sent()) send(command);
+    if (command.awaits_leader()) send(command);
   });
 }
 
@@ -187,8 +215,8 @@ void Commands::poll() {
   fencing_.drain(slots_, [&](Command& command) { on_fence(command); });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
     if (context_.env.now < command.caller.deadline) return send(command);
-    Refusal refusal =
-        context_.timed_out(command.stage == Stage::kChecking ? "the tag's shard" : "the leading sequencer");
+    const bool is_reading = command.stage == Stage::kChecking || command.stage == Stage::kRechecking;
+    Refusal refusal = context_.timed_out(is_reading ? "the tag's shard" : "the leading sequencer");
     refusal.maybe_applied = command.was_sent();
     refuse(command, refusal);
   });

@@ -32,10 +32,12 @@ class Commands {
     kChecking,  // An erasure, whose tag may be a key's or a restarted workflow's.
     kPaced,     // An erasure, whose first copy has yet to be answered or to time out.
     kSent,
+    kRechecking,  // An erasure that is ordered. A restart may have overlapped it.
   };
 
   struct Command {
-    bool was_sent() const { return stage == Stage::kPaced || stage == Stage::kSent; }
+    bool awaits_leader() const { return stage == Stage::kPaced || stage == Stage::kSent; }
+    bool was_sent() const { return awaits_leader() || stage == Stage::kRechecking; }
     bool is_paced() const { return stage == Stage::kChecking || stage == Stage::kPaced; }
 
     Token token = 0;
@@ -47,6 +49,7 @@ class Commands {
     uint8_t checks = 0;
     std::optional<SeqNum> check_upto{};  // Empty for the tag's newest record.
     std::optional<CopySearch> search{};  // Once the tag is known to be no key's.
+    std::string result{};                // The leader's, while it is rechecked.
   };
 
   void follow_members();
@@ -54,10 +57,12 @@ class Commands {
   void enqueue(Command& command);
   void begin_erasure(Command& command);
   void check_for_key(Command& command, const Check& check);
+  void begin_search(Command& command, CopySearch::Scope scope);
   void check_for_copy(Command& command, const Check& check);
   void send(Command& command);
   void set_stage(Command& command, Stage stage);
   void close(Command& command);
+  void answer(Command& command, Bytes result);
   void refuse(Command& command, const Refusal& refusal);
 
   Context context_;

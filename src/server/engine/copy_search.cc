@@ -12,12 +12,27 @@ constexpr size_t kMostLooks = 256;
 
 }  // namespace
 
+CopySearch::CopySearch(std::string workflow, Scope scope, HomeOf home_of)
+    : workflow_(std::move(workflow)),
+      home_of_(std::move(home_of)),
+      reads_history_(scope == Scope::kListAndHistory) {
+  read_list(workflow_);
+}
+
 void CopySearch::on_check(const Check& check) {
   CHECK(!is_over());
   RecordView record;
   Bytes bytes = check.record.view();
   const bool is_kept = take_record(bytes, record);
-  if (stage_ == Stage::kReadingBack && is_kept) {
+  if (stage_ == Stage::kReadingList && is_kept) {
+    on_listed(check.last, record);
+  } else if (stage_ == Stage::kReadingList && std::exchange(reads_history_, false)) {
+    stage_ = Stage::kReadingBack;
+    look_ = {workflow_};
+  } else if (stage_ == Stage::kReadingList) {
+    if (lister_ != workflow_) add_default_copies(lister_);
+    try_next_candidate();
+  } else if (stage_ == Stage::kReadingBack && is_kept) {
     on_record(check.last, record);
   } else if (stage_ == Stage::kReadingBack) {
     add_default_copies(workflow_);
@@ -35,11 +50,41 @@ void CopySearch::on_check(const Check& check) {
                          json::View::of(record.data)["of"].text() == candidate_.original;
     is_copy ? void(stage_ = Stage::kFound) : try_next_candidate();
   } else {
-    // This one may be gone, and have been restarted in its turn.
-    if (check.last != SeqNum()) add_default_copies(candidate_.copy);
-    try_next_candidate();
+    on_no_mark(check);
   }
   if (++looks_ == kMostLooks && !is_over()) stage_ = Stage::kFoundNone;
+}
+
+void CopySearch::read_list(const std::string& original) {
+  stage_ = Stage::kReadingList;
+  lister_ = original;
+  look_ = {wire::restarts_tag_of(original, home_of_)};
+}
+
+// The newest record about a copy counts.
+void CopySearch::on_listed(SeqNum seq, const RecordView& record) {
+  look_.upto = seq - 1;
+  if (record.tag != look_.tag || !record.id.starts_with(wire::kRestartedPrefix)) return;
+  const auto fields = json::View::of(record.data);
+  const Bytes copied = fields["copied"].spelling();
+  const Listed listed = copied.empty() ? Listed::kBegun : copied == "true" ? Listed::kCopied : Listed::kVoid;
+  add({fields["as"].text(), lister_, {}, listed});
+}
+
+void CopySearch::on_no_mark(const Check& check) {
+  const bool is_used = check.last != SeqNum();
+  if (!is_used && candidate_.listed == Listed::kBegun) {
+    stage_ = Stage::kFoundUnfinished;
+  } else if (candidate_.listed == Listed::kCopied || (is_used && candidate_.listed != Listed::kVoid)) {
+    read_list(candidate_.copy);  // It may be gone, and have been restarted in its turn.
+  } else {
+    try_next_candidate();
+  }
+}
+
+void CopySearch::add(Candidate candidate) {
+  const bool is_new = added_.emplace(candidate.original, candidate.copy, candidate.named_at).second;
+  if (is_new && !broken_tag_limit(candidate.copy)) candidates_.push_back(std::move(candidate));
 }
 
 void CopySearch::on_record(SeqNum seq, const RecordView& record) {
@@ -47,7 +92,8 @@ void CopySearch::on_record(SeqNum seq, const RecordView& record) {
   const Bytes id = record.tag == workflow_ ? record.id : Bytes();
   if (id == wire::kResultId || id == wire::kCopyId) return try_next_candidate();
   if (id.starts_with(wire::kRestartedPrefix)) {
-    candidates_.push_back({json::View::of(record.data)["as"].text(), workflow_, seq});
+    const std::string copy = json::View::of(record.data)["as"].text();
+    if (!added_.contains({workflow_, copy, SeqNum()})) add({copy, workflow_, seq});
     has_result_ = true;
   }
   if (has_result_) return read_back();
@@ -61,14 +107,11 @@ void CopySearch::read_back() {
 }
 
 void CopySearch::add_default_copies(const std::string& original) {
-  const std::string first = wire::first_copy_of(original);
-  candidates_.push_back({first, original});
-  if (std::string next = wire::next_copy_after(original); next != first)
-    candidates_.push_back({std::move(next), original});
+  add({wire::first_copy_of(original), original});
+  add({wire::next_copy_after(original), original});
 }
 
 void CopySearch::try_next_candidate() {
-  while (!candidates_.empty() && broken_tag_limit(candidates_.front().copy)) candidates_.pop_front();
   stage_ = candidates_.empty() ? Stage::kFoundNone : Stage::kSeekingMark;
   if (candidates_.empty()) return;
   candidate_ = std::move(candidates_.front());

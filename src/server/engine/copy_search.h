@@ -1,11 +1,15 @@
 // Finds the copy that a restart has made of a workflow. It has the workflow's input and results, so erasing
 // the workflow alone would leave those.
 //
-// The workflow's last records name the copy. If they are gone, only a copy with a default ID can be found.
+// The workflow's list of restarts names the copy. Release 0.5.0 kept no list. Then the workflow's last
+// records name it, and if they are gone, only a copy with a default ID can be found.
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <set>
 #include <string>
+#include <tuple>
 
 #include "server/engine/reads.h"
 
@@ -20,43 +24,61 @@ class CopySearch {
     std::optional<SeqNum> upto{};
   };
 
-  explicit CopySearch(std::string workflow) : workflow_(workflow), look_{std::move(workflow)} {}
+  enum class Scope : uint8_t { kList, kListAndHistory };
+  using HomeOf = std::function<ShardId(Bytes tag)>;
+
+  CopySearch(std::string workflow, Scope scope, HomeOf home_of);
 
   // What to check next, until it is over.
   const Look& look() const { return look_; }
   void on_check(const Check& check);
-  bool is_over() const { return stage_ == Stage::kFound || stage_ == Stage::kFoundNone; }
+  bool is_over() const { return stage_ >= Stage::kFound; }
   // Empty if there is none, or it has been erased.
-  Bytes copy() const { return stage_ == Stage::kFound ? Bytes(look_.tag) : Bytes(); }
+  Bytes copy() const { return stage_ == Stage::kFoundNone ? Bytes() : Bytes(look_.tag); }
+  // The copy isn't there yet, and may come at any time.
+  bool is_unfinished() const { return stage_ == Stage::kFoundUnfinished; }
 
  private:
   enum class Stage : uint8_t {
+    kReadingList,
     kReadingBack,    // From the tag's newest record toward its result.
     kSeekingResult,  // Without one, it is no failed workflow.
     kSeekingMark,    // The record by which a candidate says that it is a copy.
     kReadingMark,
     kFound,
+    kFoundUnfinished,
     kFoundNone,
   };
+
+  enum class Listed : uint8_t { kNo, kBegun, kCopied, kVoid };
 
   struct Candidate {
     std::string copy;
     std::string original;
-    SeqNum named_at{};  // Zero if its ID is a guess.
+    SeqNum named_at{};  // By the original's history. Zero if that is gone, or the list names it.
+    Listed listed = Listed::kNo;
   };
 
+  void read_list(const std::string& original);
+  void on_listed(SeqNum seq, const RecordView& record);
+  void on_no_mark(const Check& check);
+  void add(Candidate candidate);
   void on_record(SeqNum seq, const RecordView& record);
   void read_back();
   void add_default_copies(const std::string& original);
   void try_next_candidate();
 
   std::string workflow_;
+  HomeOf home_of_;
+  bool reads_history_;
   Look look_;
-  Stage stage_ = Stage::kReadingBack;
+  Stage stage_{};
+  std::string lister_;  // Whose list it reads.
   size_t looks_ = 0;
   bool has_result_ = false;
   SeqNum read_back_to_;
   std::deque<Candidate> candidates_;
+  std::set<std::tuple<std::string, std::string, SeqNum>> added_;  // The candidates so far.
   Candidate candidate_;
 };
 

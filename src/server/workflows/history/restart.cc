@@ -24,6 +24,11 @@ std::string successor_of(Bytes id, const std::deque<client::Record>& round) {
   return is_numbered ? wire::next_copy_after(id) : wire::first_copy_of(id);
 }
 
+bool is_taken(const client::Error& error) {
+  return error.code == ErrorCode::kConflict || error.code == ErrorCode::kIdReused ||
+         error.code == ErrorCode::kEnded;
+}
+
 // A copy needs an empty tag, so it can never land in one that has begun with other records. One whose
 // beginning is gone may have been the copy.
 void is_anothers(Log& log, const std::string& tag, const std::string& original, const Callback<bool>& done) {
@@ -43,10 +48,17 @@ void is_anothers(Log& log, const std::string& tag, const std::string& original, 
 
 // It first appends its decision to the failed workflow, so that two restarts can't both make a copy. A
 // decision whose ID something else has taken since is void.
+//
+// It then lists the copy, and makes it only if the workflow is still unerased after that. An erasure reads
+// the list once it is ordered. So whichever comes second sees the other.
 class Restart : public std::enable_shared_from_this<Restart> {
  public:
   Restart(Log& log, Addressee failed, RestartOptions options, Callback<std::string> done)
-      : log_(log), failed_(std::move(failed)), options_(std::move(options)), done_(std::move(done)) {}
+      : log_(log),
+        failed_(std::move(failed)),
+        options_(std::move(options)),
+        done_(std::move(done)),
+        on_given_up_(done_) {}
 
   void read(std::optional<uint64_t> upto = {}, uint32_t limit = kPageRecords) {
     log_.read({.tag = failed_.id, .upto = upto, .limit = limit, .backward = true},
@@ -76,10 +88,11 @@ class Restart : public std::enable_shared_from_this<Restart> {
     });
     if (last == round_.rend() || last->id == wire::kResultId) return plan_anew();
     const auto decision = json::View::of(last->data);
+    decided_at_ = last->seq;
     is_anothers(log_, decision["as"].text(), failed_.id,
-                [decision, self = shared_from_this()](const Reply<bool>& is_taken) {
-                  if (!is_taken) return self->done_(is_taken.error());
-                  *is_taken ? self->plan_anew() : self->complete(decision);
+                [decision, self = shared_from_this()](const Reply<bool>& is_void) {
+                  if (!is_void) return self->done_(is_void.error());
+                  *is_void ? self->plan_anew() : self->complete(decision);
                 });
   }
 
@@ -105,7 +118,7 @@ class Restart : public std::enable_shared_from_this<Restart> {
       return done_(invalid(text("it has been restarted already, as ", decided.new_id, " from the step '",
                                 decided.from_step, "'")));
     options_ = decided;
-    if (make_copy()) copy();
+    if (make_copy()) find_list();
   }
 
   bool make_copy() {
@@ -129,15 +142,66 @@ class Restart : public std::enable_shared_from_this<Restart> {
   void on_decided(const Appended& reply) {
     if (reply) {
       done_ = in_doubt(done_, ". Repeat the restart to finish it");
-      return copy();
+      decided_at_ = reply->seq;
+      return find_list();
     }
     if (reply.error().code != ErrorCode::kIdReused && reply.error().code != ErrorCode::kConflict)
       return done_(reply.error());
     restart_workflow(log_, failed_, options_, after(reply.error(), done_));
   }
 
+  void find_list() {
+    log_.partitions([self = shared_from_this()](const Reply<std::string>& reply) {
+      if (!reply) return self->done_(reply.error());
+      const auto layout = decode<wire::Partitions>(*reply).value();
+      self->list_ = wire::restarts_tag_of(self->failed_.id, [&](Bytes tag) { return layout.home_of(tag); });
+      self->add_to_list("", "", [self](const Appended& listed) {
+        listed ? self->check_for_erasure() : self->done_(listed.error());
+      });
+    });
+  }
+
+  void add_to_list(Bytes id_suffix, Bytes fields, const Callback<client::Appended>& done) {
+    log_.append_one({.tag = list_,
+                     .data = text(R"({"as":)", json::quoted(options_.new_id), fields, '}'),
+                     .id = text(kRestartedPrefix, decided_at_, id_suffix),
+                     .passed = failed_.passed,
+                     .hold = client::Hold::kHold},
+                    done);
+  }
+
+  // An erasure of any record of the round covers its first.
+  void check_for_erasure() {
+    const uint64_t first = std::ranges::find(round_, failed_.id, &client::Record::tag)->seq;
+    log_.read({.tag = failed_.id, .upto = first, .limit = 1, .backward = true},
+              [self = shared_from_this()](const Reply<client::Page>& page) {
+                if (!page && page.error().code != ErrorCode::kTrimmed) return self->done_(page.error());
+                page && !page->empty() ? self->copy() : self->give_up();
+              });
+  }
+
   void copy() {
-    append_copy(0, [self = shared_from_this()](const Appended& reply) { self->on_copied(reply); });
+    append_copy(0, [self = shared_from_this()](const Appended& reply) {
+      if (!reply && !is_taken(reply.error())) return self->done_(reply.error());
+      self->note_outcome(reply.ok(), [self, reply] { self->on_copied(reply); });
+    });
+  }
+
+  // Another call may have got past the check. Its copy needs an empty tag.
+  void give_up() {
+    const client::Append voiding{
+        .tag = options_.new_id, .id = "restart/void", .if_last = 0, .passed = failed_.passed};
+    log_.append_one(voiding, [self = shared_from_this()](const Appended& reply) {
+      const client::Error error = gone({});
+      if (!reply) return self->done_(is_taken(reply.error()) ? error : reply.error());
+      self->note_outcome(false, [self, error] { self->on_given_up_(error); });
+    });
+  }
+
+  // It only spares erasures a needless refusal after the copy's tag has been forgotten, so it may fail.
+  void note_outcome(bool has_copied, const std::function<void()>& then) {
+    add_to_list("/end", text(R"(,"copied":)", has_copied ? "true" : "false"),
+                [then](const Appended& /*reply*/) { then(); });
   }
 
   void append_copy(uint64_t if_last, const Callback<client::Appended>& done) {
@@ -149,16 +213,16 @@ class Restart : public std::enable_shared_from_this<Restart> {
 
   void on_copied(const Appended& reply) {
     if (reply) return done_(options_.new_id);
-    const ErrorCode code = reply.error().code;
-    const bool is_taken =
-        code == ErrorCode::kConflict || code == ErrorCode::kIdReused || code == ErrorCode::kEnded;
-    done_(is_taken ? invalid(text("the ID ", options_.new_id, " is in use")) : reply.error());
+    done_(is_taken(reply.error()) ? invalid(text("the ID ", options_.new_id, " is in use")) : reply.error());
   }
 
   Log& log_;
   const Addressee failed_;
   RestartOptions options_;
   Callback<std::string> done_;
+  const Callback<std::string> on_given_up_;  // Unlike `done_`, it never advises a repeat.
+  uint64_t decided_at_ = 0;
+  std::string list_;
   std::deque<client::Record> round_;
   size_t read_bytes_ = 0;
   HistoryCopy copy_;
