@@ -47,6 +47,7 @@ The first check compared an undo's variables with their values at its step. It m
 The reads come from the undo's bytecode, as paths such as `order["id"]`, and are followed through partials, wrappers and the user's own methods. A value that is passed on counts as read whole. What the undo changes itself is shared on purpose.
 A step counts as repeated if two undos of the same code saw different values, or if a loop around its call writes to the variable. Nothing tells any other later change from one that is meant, such as `stage = "shipped"`.
 The first version stopped one of our own tests, whose steps change a bank in memory that the undos read. So a run that finds a change replays the workflow once more. That calls no step, and only what the workflow's own code changes is left.
+It also lost what the first check had: comparing only the parts of a value let a loop's variable go from `None` or `[]` to a fuller item. So which object a variable names is now a read of its own.
 
 ## Where it meets other features
 No record's format changes, so trims, holds, erasures, restores and quotas see nothing new. Upgrades do:

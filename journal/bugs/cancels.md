@@ -2393,6 +2393,6 @@ The same goes for plain steps that queue at a limiter when a cancel comes, since
 
 **Fix:** It compares [what the undo reads](../values-and-names.md#what-a-python-undo-reads), and also looks at the loops around the step's call.
 
-**Cost:** A step with an undo takes about 0.1 ms more (measured once, on a busy machine). An undo that passes on a whole object stops if the loop overwrites any public part of it.
+**Cost:** A step with an undo takes about 0.2 ms more (measured once, on a busy machine). An undo that passes on a whole object stops if the loop overwrites any part of it.
 
 **Test:** `tests/sdk/test_loop_undos.py`.

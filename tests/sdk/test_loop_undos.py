@@ -231,6 +231,7 @@ class LoopUndos(unittest.TestCase):
             "list's end": (batch.append, lambda *_: note(batch[-1])),
             "attribute": (partial(setattr, charge, "name"), lambda *_: note(charge.name)),
             "whole object": (partial(setattr, charge, "name"), lambda *_: note(charge)),
+            "private attribute": (customer.become, lambda *_: note(customer)),
             "bound method": (customer.become, customer.refund),
             "called method": (customer.become, lambda *_: customer.refund()),
         }
@@ -274,6 +275,40 @@ class LoopUndos(unittest.TestCase):
                 charge(context, shared)
 
         self.assert_stops(body, "request")
+
+    def test_items_that_are_empty_or_that_the_undo_changes(self):
+        def with_items(items, use):
+            def body(context, _):
+                for index, item in enumerate(items):
+                    context.step(f"charge {index}", str, undo=lambda *_: use(item))
+                sell_out()
+
+            return body
+
+        def popping(context, _):
+            for line in [{"name": it} for it in NAMES]:
+                context.step(line["name"], str, undo=lambda *_: self.refunds.append(line.pop("name")))
+            sell_out()
+
+        pairs = (None, "coupon"), ([], ["gift"]), ({"sku": 1}, {"sku": 1, "count": 5})
+        for index, body in enumerate([popping, *(with_items(it, self.refunds.append) for it in pairs)]):
+            with self.subTest(index), self.assertRaisesRegex(RuntimeError, "has changed since that step"):
+                workflow.run(self.client, f"{self.id()}/{index}", body)
+        self.assertEqual(self.refunds, [])
+
+    def test_a_bound_item_that_is_changed_after_its_step_stops_nothing(self):
+        def body(context):
+            order = {"id": 7, "lines": [{"receipt": ""} for _ in NAMES]}
+            while order["lines"]:
+                line = order["lines"].pop()
+                line["receipt"] = context.step(
+                    name := NAMES[len(order["lines"])],
+                    lambda _: name,
+                    undo=lambda *_, line=line: self.refunds.append((order.get("id"), line["receipt"])),
+                )
+            sell_out()
+
+        self.assert_refunds(body, *((7, it) for it in NAMES))
 
     def test_a_global_that_the_loop_fills(self):
         def body(context):

@@ -4,8 +4,9 @@ A Python function reads its outer variables, and what is in them, when it is cal
 would break an undo that reads what is assigned after it, such as the step's result, so only the author can
 mend this.
 
-The rule is that nothing which an undo reads may be overwritten by the work of repeating its step. Adding to
-a dict or a list overwrites nothing, and nor does replacing `None`. See journal/values-and-names.md.
+The rule is that nothing which an undo reads may be overwritten by the work of repeating its step. Inside a
+dict, a list or an object, adding overwrites nothing, and nor does replacing `None`.
+See journal/values-and-names.md.
 """
 
 import ast
@@ -34,7 +35,7 @@ _Leaves = dict[Path, object]
 class _Loop(NamedTuple):
     lines: range
     assigns: frozenset[str]
-    fills: frozenset[str]  # The variables whose dict, list or object it changes in place.
+    fills: frozenset[str]  # The variables whose dict, list or object it changes in place, and keeps.
 
 
 class _Sighting(NamedTuple):
@@ -167,4 +168,6 @@ def _summary(loop: ast.expr | ast.stmt) -> _Loop:
             while isinstance(node, (ast.Attribute, ast.Subscript)):
                 node = node.value
             fills.add(getattr(node, "id", ""))
-    return _Loop(range(loop.lineno, (loop.end_lineno or 0) + 1), frozenset(assigns), frozenset(fills))
+    return _Loop(
+        range(loop.lineno, (loop.end_lineno or 0) + 1), frozenset(assigns), frozenset(fills - assigns)
+    )

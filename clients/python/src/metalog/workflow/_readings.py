@@ -2,6 +2,7 @@
 
 import contextlib
 import dis
+import sys
 from collections import deque
 from collections.abc import Iterator
 from functools import lru_cache, partial
@@ -21,9 +22,10 @@ _LIBRARIES = (Location(dis.__file__).parent, Location(__file__).parents[1])
 _MAX_DEPTH = 8
 
 # An attribute (".", name), an item ("[", key), the item that a variable selects ("?", its name),
-# or a call ("(", "").
+# the call ("get", key), or `_WHICH`.
 Step = tuple[str, Any]
 Path = tuple[Step, ...]
+_WHICH = ("is", "")  # What counts is which object it is, or whose method, and not what is in it.
 
 
 class Reading(NamedTuple):
@@ -45,16 +47,14 @@ class Reading(NamedTuple):
         return found
 
 
-class _Receiver:
-    """The object of a method. What counts is which one it is, and not what is in it."""
-
+class _Identity:
     def __init__(self, target: object) -> None:
-        self._target = target
+        self.target = target
 
 
 def is_same(one: object, other: object) -> bool:
-    if isinstance(one, _Receiver) and isinstance(other, _Receiver):
-        return one._target is other._target
+    if type(one) is _Identity and type(other) is _Identity:
+        one, other = one.target, other.target
     return one is other or (type(one) is type(other) in SCALARS and one == other)
 
 
@@ -90,32 +90,28 @@ def readings_of(function: object) -> list[Reading]:
         for name, steps in _accesses(code):
             if name in variables:
                 note(_extended(variables[name], steps, variables))
-            elif (
-                name in value.__globals__ and name in code.co_names and not _is_code(value.__globals__[name])
-            ):
+            elif name in code.co_names and type(value.__globals__.get(name, dis)) is not ModuleType:
                 note(_extended(bind(code, name, value.__globals__), (("[", name), *steps), variables))
         return None
 
     def note(reading: Reading) -> None:
-        objects = reading.objects()
-        value = objects[-1]
-        if type(value) is MethodType or (reading.path and type(value) is FunctionType):
-            code = getattr(value, "__code__", None)
-            if code and not _is_library(code.co_filename, reading.reader.co_filename):
+        value = reading.objects()[-1]
+        code = getattr(value, "__code__", None) if type(value) in (MethodType, FunctionType) else None
+        if code and reading.path:
+            if not _is_library(code.co_filename, reading.reader.co_filename):
                 visit(value, (), {})
-        elif type(value) in (FunctionType, partial):
-            visit(value, (), {})
-        if type(value) is not MethodType or not reading.path:
+            found.append(reading._replace(path=(*reading.path, _WHICH)))
+        else:
+            if code or type(value) is partial:
+                visit(value, (), {})
             found.append(reading)
-        elif isinstance(reading.root, CellType):
-            found.append(reading._replace(path=(*reading.path, ("(", ""))))
 
     visit(function, (), {})
     return found
 
 
 def leaves(value: object, path: Path = ()) -> Iterator[tuple[Path, object]]:
-    """The scalars in a value and the objects, whose public attributes follow. It ends on cycles too."""
+    """The scalars in a value and the objects, whose attributes follow. It ends on cycles too."""
     seen: set[int] = set()
     pending = deque([(path, value)])
     while pending:
@@ -137,10 +133,6 @@ def _is_library(name: str, callers: str) -> bool:
     return file.parent != caller.parent and (is_installed or any(map(file.is_relative_to, _LIBRARIES)))
 
 
-def _is_code(value: object) -> bool:
-    return issubclass(type(value), (type, ModuleType, FunctionType))
-
-
 def _parts(value: Any) -> list[tuple[Step, object]]:
     kind = type(value)
     if issubclass(kind, dict):
@@ -149,12 +141,15 @@ def _parts(value: Any) -> list[tuple[Step, object]]:
         return [(("[", it), True) for it in tuple(value)]
     if issubclass(kind, _CONTAINERS):
         return [(("[", index), it) for index, it in enumerate(tuple(value))]
-    if _is_code(value):
+    if issubclass(kind, (type, ModuleType, FunctionType, _Identity)):
         return []
+    # A library's private state may be a cache, and one of the SDK's objects leads to all of the run.
+    file = getattr(sys.modules.get(kind.__module__), "__file__", None)
+    is_own = bool(file) and not _is_library(file, "")
     slots = [
         name for it in kind.__mro__ for name, slot in vars(it).items() if type(slot) is MemberDescriptorType
     ]
-    steps = [(".", name) for name in (*_fields(value), *slots) if not str(name).startswith("_")]
+    steps = [(".", name) for name in (*_fields(value), *slots) if is_own or not str(name).startswith("_")]
     return [(step, _follow(value, step)) for step in steps]
 
 
@@ -167,8 +162,8 @@ def _fields(value: object) -> Any:
 
 def _follow(value: Any, step: Step) -> object:
     sign, key = step
-    if sign == "(":
-        return _Receiver(value.__self__) if type(value) is MethodType else value
+    if step == _WHICH:
+        return value if value is UNSET else _Identity(value.__self__ if type(value) is MethodType else value)
     with contextlib.suppress(AttributeError, LookupError, TypeError):
         if sign == "[":
             kind: Any = next((it for it in _CONTAINERS if issubclass(type(value), it)), object)
@@ -184,16 +179,19 @@ def _follow(value: Any, step: Step) -> object:
 
 
 def _extended(reading: Reading, steps: Path, variables: dict[str, Reading]) -> Reading:
-    """Goes as far as it can. What it stops at counts as read whole, as the dict does in `order.get("id")`."""
+    """Goes as far as it can. What it stops at counts as read whole, as the dict does in `order.items()`."""
     for sign, key in steps:
         value, is_selected = reading.objects()[-1], sign == "?"
+        if sign == "get":
+            sign, key = ("[", key) if issubclass(type(value), dict) else (".", sign)
         if is_selected:
             sign, key = "[", variables[key].objects()[-1] if key in variables else UNSET
             if type(key) not in (str, int):
                 break
         is_container = issubclass(type(value), _CONTAINERS)
         is_leaf = type(value) in SCALARS or type(value) is MethodType
-        if is_leaf or (value is not UNSET and value is not None and is_container != (sign == "[")):
+        is_of_other_kind = value is not UNSET and value is not None and is_container != (sign == "[")
+        if (sign, key) != _WHICH and (is_leaf or is_of_other_kind):
             break
         reading = reading._replace(
             path=(*reading.path, (sign, key)), is_selected=reading.is_selected or is_selected
@@ -217,9 +215,8 @@ def _accesses(code: CodeType) -> list[tuple[str, Path]]:
     loads = ("LOAD_FAST", "LOAD_DEREF", "LOAD_GLOBAL")
     pairs = list(pairwise([*operations, ("", None), ("", None)]))
     read: list[tuple[str, Path]] = []
-    changed: list[tuple[str, Path]] = [
-        (name, ()) for op, name in operations if op in ("STORE_DEREF", "STORE_GLOBAL")
-    ]
+    assigned = [(name, ()) for op, name in operations if op in ("STORE_DEREF", "STORE_GLOBAL")]
+    changed: list[tuple[str, Path]] = [*assigned]
     for start, (opname, name) in enumerate(operations):
         if not opname.startswith(loads):
             continue
@@ -229,7 +226,11 @@ def _accesses(code: CodeType) -> list[tuple[str, Path]]:
             (op, argument), (then, _) = pairs[at]
             is_key = op in ("LOAD_CONST", "LOAD_SMALL_INT") or op.startswith(loads)
             item = ("?" if op.startswith(loads) else "[", argument)
-            if op in ("LOAD_ATTR", "LOAD_METHOD") and argument not in _ADDS | _TAKES:
+            is_attribute = op in ("LOAD_ATTR", "LOAD_METHOD")
+            if is_attribute and argument == "get" and then == "LOAD_CONST":
+                path = (*path, ("get", pairs[at][1][1]))
+                break
+            if is_attribute and argument not in _ADDS | _TAKES:
                 at, path = at + 1, (*path, (".", argument))
             elif is_key and then == "BINARY_SUBSCR" and type(argument) in (str, int):
                 at, path = at + 2, (*path, item)
@@ -239,10 +240,12 @@ def _accesses(code: CodeType) -> list[tuple[str, Path]]:
             changed.append((name, (*path, (".", argument if op == "STORE_ATTR" else pairs[at][1][1]))))
         elif is_key and (then in ("STORE_SUBSCR", "DELETE_SUBSCR") or pairs[at][1] == ("COPY", 2)):
             changed.append((name, (*path, item)))
-        elif op not in ("LOAD_ATTR", "LOAD_METHOD"):
+        elif not is_attribute or argument == "get":
             read.append((name, path))
         elif argument in _TAKES:
             changed.append((name, path))
+        if (name, ()) not in assigned:
+            read += [(name, (*path[:length], _WHICH)) for length in {0, len(path) if is_attribute else 0}]
     for inner in code.co_consts:  # Comprehensions and inner functions.
         if isinstance(inner, CodeType):
             read += [it for it in _accesses(inner) if it[0] in inner.co_freevars]
