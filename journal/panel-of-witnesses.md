@@ -51,7 +51,7 @@ Sequencers used to dial no storage node, so restored storage heard only those in
 
 - Ignoring that history in the feed would leave the line with the wrong process. It would also end the halt that tells an operator that the file's own sequencers weren't restored.
 - **So a storage loop turns away a sequencer's boot that its metalog doesn't name, and dials that name itself.** The check for twins then refuses the old process.
-- It gives in after 3 s, because a witness whose file is out of date must still be reachable for an election. Old sequencers can then still halt it, which loses nothing.
+- It gives in after 3 s, because a witness whose file is out of date must still be reachable for an election. While it hears such a stranger, [a halt only starts it again](bugs/backups.md#sequencers-left-running-halt-a-restored-node).
 
 The simulator has no two processes of one name, so `SequencerOfAnEarlierLife` tests this on real sockets.
 

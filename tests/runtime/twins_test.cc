@@ -65,12 +65,16 @@ TEST_F(SequencerOfAnEarlierLife, IsNotHeardThoughItDialsFirst) {
   EXPECT_EQ(witness_.count("0: hello"), 0);
   witness_.send(restored_.member(), "note");
   EXPECT_TRUE(restored_.sees("0: note"));
+  witness_.run([](Env& env) { env.halt("another history"); });
+  EXPECT_TRUE(witness_.sees("halt: witness/0 halted: another history"));
 }
 
-TEST_F(SequencerOfAnEarlierLife, IsHeardInTheEndIfItsNamesakeCannotBeReached) {
+TEST_F(SequencerOfAnEarlierLife, IsHeardInTheEndIfItsNamesakeCannotBeReachedButHaltsNobody) {
   restored_.kill();
   left_running_.keeps_greeting = &witness_.member();
-  EXPECT_TRUE(witness_.sees("0: hello"));
+  ASSERT_TRUE(witness_.sees("0: hello"));
+  witness_.run([](Env& env) { env.halt("another history"); });
+  EXPECT_TRUE(witness_.sees("0: boot", 2));
 }
 
 TEST(NameCheck, AStallIsNotTakenForTheIncumbentsSilence) {

@@ -138,6 +138,13 @@ bool Peers::dial_back(const wire::PeerHello& hello, const Actor& actor) {
   return true;
 }
 
+bool Peers::hears_a_stranger() const {
+  return std::ranges::any_of(peers_, [](const auto& it) {
+    return std::ranges::any_of(it.second->lines,
+                               [](const Line& line) { return line.connection && line.is_strangers; });
+  });
+}
+
 // A retired host may have started while the node that now has its name was down. It must give way, but not to
 // a late hello of its own earlier boot. A pong that names no newcomer has the peer ask again at the next
 // dial.
@@ -181,6 +188,7 @@ void Peers::adopt(Address address, Address opener, Line line, Actor& actor) {
   peer.last_complaint.clear();
   peer.failed_dials = 0;
   peer.name_check = {};
+  line.is_strangers = opener == address && peer.dialed_back_since <= env_.now - kDialBackFor;
   peer.dialed_back_since = kNever;
   peer.lines[index] = std::move(line);
   using enum wire::Rings::Side;

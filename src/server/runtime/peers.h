@@ -37,6 +37,9 @@ class Peers {
   size_t backlog_bytes(Address peer) const;
   // Whether all that was sent lately went through rings.
   bool are_all_near() const { return env_.now > socket_used_at_ + 1s; }
+  // Whether a sequencer is connected that has dialed this loop, and isn't where the loop knows its name to
+  // be.
+  bool hears_a_stranger() const;
   // A frame from that peer ends the sleep, and nothing else does.
   void sleep_until(Time deadline, Address ended_by);
   void describe(Health& health) const;
@@ -47,6 +50,7 @@ class Peers {
     BootId boot{};
     Time since{};
     Time part_since = kNever;  // When the first of the reads came that have brought no whole message.
+    bool is_strangers = false;
   };
 
   // Two loops that dial each other at once get two lines. Both then send on the first, which is the one
