@@ -10,11 +10,13 @@ import os
 import re
 import shutil
 import signal
+import ssl
 import struct
 import subprocess
 import sys
 import threading
 import time
+import urllib.request
 from pathlib import Path
 
 BIN = os.path.abspath(os.environ.get("METALOG_BINARY", "build/bin/metalog"))
@@ -247,6 +249,18 @@ class Cluster:
             )
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(words, 124, "", "timed out")
+
+    def counters(self, *names):
+        """The sums over the storage nodes, since their last starts."""
+        sums, tls = dict.fromkeys(names, 0), ssl.create_default_context(cafile=self.ca)
+        tls.check_hostname = False  # The cluster's own authority is still required.
+        for node in self.of("storage"):
+            with contextlib.suppress(OSError):
+                url = f"https://{node.ip}:7401/metrics"
+                text = urllib.request.urlopen(url, timeout=5, context=tls).read().decode()
+                for name in names:
+                    sums[name] += sum(map(int, re.findall(rf"^metalog_{name}_total\S* (\d+)$", text, re.M)))
+        return sums
 
     def leader(self):
         try:

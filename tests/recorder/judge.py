@@ -847,6 +847,7 @@ def report(events):
                 gaps=len(checker.gaps),
                 unjudged_tags=len(checker.unsure),
                 best_second=max((checker.floor(t + 1) - tail for t, tail in tails), default=0),
+                **{name: count for e in checker.ops["counters"] for name, count in e["counts"].items()},
             )
         ),
     )

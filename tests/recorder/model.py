@@ -239,6 +239,11 @@ class Log:
             else min(self.trim_asked.passes(seq), cut + (self.shape["age"] or NEVER) - SLACK),
         )
 
+    def may_forget(self, seq):
+        """The earliest time at which a forgetting had the right to pass this record."""
+        by_age = self.ordered_after(seq) + (self.shape["forget_age"] or NEVER) - SLACK
+        return min(self.forget_asked.passes(seq), by_age)
+
     def window_after(self, t):
         """The earliest end of a window of IDs that began at this time. A restore ends it."""
         return min([t + self.window] + [max(t, e["since"]) for e in self.restores if e["t1"] > t])
@@ -492,13 +497,7 @@ class Life:
     def forgotten_after(self, seq):
         """The earliest time at which the tag can have been made new while this was its last record (L9)."""
         log = self.log
-        t, later = (
-            min(
-                log.forget_asked.passes(seq),
-                log.ordered_after(seq) + (log.shape["forget_age"] or NEVER) - SLACK,
-            ),
-            log.ordered_by(log.after(self.tag, seq)),
-        )
+        t, later = log.may_forget(seq), log.ordered_by(log.after(self.tag, seq))
         return t if t < later and (t := max(t, log.window_after(self.lost_after(seq)))) < later else NEVER
 
     def may_have_forgotten(self, seq, t):

@@ -131,6 +131,8 @@ def plant(events, only=()):
     def lasting(e):
         return op("key.change", "ok")(e) and e["keys"] == ["b"] and e["t0"] < runs[e["ok"]]["t1"]
 
+    replaced = {runs[e["ok"]]["olds"][0][1] for e in log.ops["key.change"] if lasting(e)}
+
     def shared(e):
         return op("key.get", "ok")(e) and [
             at
@@ -200,7 +202,9 @@ def plant(events, only=()):
             lambda e, all: count_again(e, all, e["ok"], e["id"]),
         ),
         "stale state": (
-            lambda e: op("key.get", "ok")(e) and "b" in e["keys"],
+            lambda e: (
+                op("key.get", "ok")(e) and "b" in e["keys"] and e["ok"][e["keys"].index("b")][1] in replaced
+            ),
             lambda e, all: e.update(t0=1e9, t1=1e9),
         ),
         "half a transaction": (shared, half),
@@ -230,6 +234,10 @@ def plant(events, only=()):
             lambda e, all: drop(all, lambda x: x.get("flow") == e["flow"] and "voids" in x),
         ),
         "two outcomes of a step": (op("flow.saw"), lambda e, all: all.append(dict(e, value="planted"))),
+        "new signal refused": (
+            op("flow.signal", "ok"),
+            lambda e, all: all.append(dict(e, error="id_reused", seq=log.tail + 1)),
+        ),
         "workflow never ends": (
             lambda e: e["op"] == "flow.record" and e["id"] == "result",
             lambda e, all: all.remove(e),

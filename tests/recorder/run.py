@@ -32,6 +32,16 @@ import workflow_calls
 from log_calls import Caller
 from model import lines_of
 
+# The least memory that the settings allow, so that all but the newest records are read from the disk.
+COLD = {
+    "storage.recent": "64KiB",
+    "storage.segment": "64KiB",
+    "storage.live": "64KiB",
+    "storage.cache": "1MiB",
+    "storage.index_cache": "1MiB",
+    "storage.index_postings": 256,
+}
+
 
 def draw_shape(rng, overrides):
     overrides = scenes.SHAPES.get(overrides.get("scene"), {}) | overrides
@@ -40,6 +50,8 @@ def draw_shape(rng, overrides):
         + [(1, 4, 3)] * 3
         + [(1, 5, 5), (2, 5, 3), (0, 1, 1), (1, 3, 1), (0, 2, 3), (1, 2, 3), (2, 4, 4), (1, 4, 2), (1, 6, 3)]
     )
+    if overrides.get("cold"):
+        overrides = dict(bench=0) | overrides
     bench = overrides.get(
         "bench", rng.choice([0, 0, 0, 100, 600])
     )  # Functions of `metalog bench`, in a closed loop.
@@ -78,6 +90,8 @@ def draw_shape(rng, overrides):
     }.items():
         if rng.random() < 0.25:
             settings[key] = rng.choice(values)
+    if overrides.get("cold"):
+        settings |= COLD
     quiet = not bench and rng.random() < 0.3  # So few callers that trims reach the very tail.
     return (
         dict(
@@ -116,9 +130,9 @@ def draw_shape(rng, overrides):
             wide=rng.choice([0, 0, 200]),
             cleanup=rng.random() < 0.5,
             limits=rng.random() < 0.5,
-            set=settings,
         )
         | overrides
+        | dict(set=settings | overrides.get("set", {}))
     )
 
 
@@ -429,6 +443,7 @@ def run(folder, seed, shape, seconds):
         if servers and not problems:
             workflow_calls.finish(c, Caller(c, "flows-end", seed, shared, c.engines, 20))
         problems = problems or read_everything(c, seed, shared, 0)
+        note(op="counters", counts=c.counters("log_disk_reads", "storage_page_answers"))
         if (
             bench and not shape["trims"] and not shape["size"]
         ):  # It checks its own answers, but knows of no trim other than by age.
@@ -488,9 +503,9 @@ def run(folder, seed, shape, seconds):
             if shape["cleanup"] and shape["ids"] < 10 and not problems:
                 problems = clean_up(c, seed, shared, first, catch_up)
             [job.kill() for job in jobs]
-            for backup in sorted(made, key=lambda it: it[1] - it[2])[
-                : shape["backups"]
-            ]:  # Those that took longest.
+            longest = sorted(made, key=lambda it: it[1] - it[2])[: shape["backups"]]
+            # The newest comes first, since erasures can rule it out once an older one has been restored.
+            for backup in sorted(longest, key=lambda it: -it[1]):
                 problems = problems or restore(c, seed, shared, first, *backup)
     finally:
         servers and servers.close()

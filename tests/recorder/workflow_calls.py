@@ -310,6 +310,15 @@ def finish_restored(c, sdk):
     return left[:3]
 
 
+def repeats_a_forgotten_signal(c, e, records):
+    """The error names that signal's record, and a forgetting may have passed the workflow's end."""
+    first = next((r["seq"] for r in records if r["id"] == "signal/" + e["value"]), None)
+    end = next((r["seq"] for r in records if r["id"] == "result"), None)
+    if first != e["seq"] and not c.in_gap(e["seq"] - 1, e["seq"]):
+        return False
+    return (end or c.gaps) and c.may_forget(end or e["seq"]) < e["t1"]
+
+
 def check(c):
     def need(holds, promise, what, *subjects):
         c.met[promise] += 1
@@ -329,12 +338,20 @@ def check(c):
     for e in c.ops["flow.wrong signal"]:
         need(False, "W8", "a child's signal came twice", e)
     for e in c.ops["flow.start"] + c.ops["flow.signal"] + c.ops["flow.cancel"]:
-        "error" in e and need(
-            e["error"] in ("unavailable", "overloaded", "disk_full", "trimmed"),
-            "K2 (workflows)",
-            "an unexpected error",
-            e,
-        )
+        if e["op"] == "flow.signal" and e.get("error") == "id_reused":
+            need(
+                repeats_a_forgotten_signal(c, e, records[e["flow"]]),
+                "W4 (forgotten)",
+                "a signal's ID is refused, and no forgotten workflow had it",
+                e,
+            )
+        elif "error" in e:
+            need(
+                e["error"] in ("unavailable", "overloaded", "disk_full", "trimmed"),
+                "K2 (workflows)",
+                "an unexpected error",
+                e,
+            )
     spans = {
         flow: [
             next((r["seq"] for r in some if r["id"] == id), 1 << 62) for id in ("workflow/start", "result")
