@@ -1,5 +1,6 @@
 """The parts of the deep job. Each prints a line for each result, and keeps its figures."""
 
+import threading
 import time
 
 from deep_rate import begun_in, find_deep_rate, resumes_in, slow_in
@@ -17,6 +18,7 @@ SAMPLE = 1000
 FULL_SIZE = 250_000
 QUIET_READS_PER_S = 500
 LONGEST_WAIT_FOR_QUIET_S = 20
+SHARE_OF_RATE_AT_KILLS = 0.7
 
 
 def figures_of(slices: list[Report]) -> Report:
@@ -170,15 +172,39 @@ class Parts:
             "herd", f"{rate:.0f} resumes/s, {done} of {count}, after a restart of {restart:.1f} s", [report]
         )
 
+    def kills(self) -> None:
+        """The second kill takes the node that has got most of the first's shards, once the first is back."""
+        rate = int(SHARE_OF_RATE_AT_KILLS * self.results[f"deep rate at {HEADLINE_SHARE:.0%}"]["rate"])
+        load = f"--rate {max(rate, 1)} --functions 200 --cold {HEADLINE_SHARE} --warmup 0"
+        victim = ""
+        for name in "a kill", "a second kill":
+            self.rig.cluster.run("up --timeout 600")
+            self.rig.bench(f"{load} --seconds {self.seconds / 2}")
+            victim = victim or self.busiest()
+            self.epochs = self.rig.epochs()
+            kill = threading.Timer(self.seconds / 10, self.rig.cluster.kill, [victim])
+            kill.start()
+            slices = [self.rig.bench(f"{load} --seconds {self.seconds / 2}")]
+            kill.join()
+            slow_share = slow_in(slices) / max(resumes_in(slices), 1)
+            p99 = slices[0]["cold_resume_ms"]["p99"] or 0
+            line = f"{rate} steps/s offered, {slow_share:.1%} of resumes slow, p99 {p99:.0f} ms"
+            self.note(name, line, slices, slow_share=slow_share)
+            victim = self.busiest()
+
+    def shards_on(self, name: str) -> list[int]:
+        return [shard["id"] for shard in self.rig.status()["shards"] if shard["primary"] == name]
+
+    def busiest(self) -> str:
+        """The node with the most primaries."""
+        names: list[str] = [node["name"] for node in self.rig.storage]
+        return max(names, key=lambda name: len(self.shards_on(name)))
+
     def fail_over(self) -> str:
-        """Kills the node with the most primaries, and gives their shards once others have taken them over."""
-
-        def shards_on(name: str) -> list[int]:
-            return [shard["id"] for shard in self.rig.status()["shards"] if shard["primary"] == name]
-
-        victim = max((node["name"] for node in self.rig.storage), key=lambda name: len(shards_on(name)))
-        shards = shards_on(victim)
+        """Kills the busiest node, and gives its shards once others have taken them over."""
+        victim = self.busiest()
+        shards = self.shards_on(victim)
         self.rig.cluster.kill(victim)
-        eventually("its shards have failed over", lambda: not shards_on(victim))
+        eventually("its shards have failed over", lambda: not self.shards_on(victim))
         self.epochs = self.rig.epochs()
         return ",".join(map(str, shards))

@@ -10,7 +10,7 @@ import signal
 import sys
 from pathlib import Path
 
-from parts import FULL_SIZE, Parts
+from parts import FULL_SIZE, HEADLINE_SHARE, Parts
 from rig import Setup, scaled_cluster
 
 BUILT = Path(__file__).resolve().parents[2] / "build/bin/metalog"
@@ -33,7 +33,7 @@ def parse() -> argparse.Namespace:
     add("--servers", type=path, default=BUILT, help="the program to measure, of any release from 0.5.0 on")
     add("--generator", type=path, default=BUILT, help="the program that makes the load")
     add("--data", type=path, default=Path("/var/tmp"), help="a folder on the disk to use")
-    add("--only", nargs="+", choices=PARTS, default=PARTS, help="the parts to run; rate includes closed")
+    add("--only", nargs="+", choices=(*PARTS, "kills"), default=PARTS, help="the parts; rate includes closed")
     add("--shares", nargs="+", type=float, default=[0.1, 0.02, 0.3], help="of cold resumes, for deep rates")
     add("--mix", choices=MIXES, default="main", help="of shipments' lengths and paces, and records' sizes")
     add("--seed", type=int, default=1)
@@ -48,6 +48,8 @@ def parse() -> argparse.Namespace:
         parser.error("--live must be at least 1000, --seconds at least 0.2, and --seed at least 0")
     if not all(0 < share <= 1 for share in arguments.shares):
         parser.error("--shares must be above 0, and at most 1")
+    if "kills" in arguments.only and not ("rate" in arguments.only and HEADLINE_SHARE in arguments.shares):
+        parser.error(f"kills needs the part rate, with the share {HEADLINE_SHARE}")
     return arguments
 
 
@@ -75,6 +77,8 @@ def main() -> None:
         parts.note_depth()
         if "faults" in arguments.only:
             parts.faults()
+        if "kills" in arguments.only:
+            parts.kills()
     if arguments.report:
         arguments.report.write_text(json.dumps(parts.results, indent=1))
 
