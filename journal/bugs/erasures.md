@@ -413,6 +413,8 @@ A workflow that [hasn't waited in its kept rounds](erasures.md#erased-workflow-t
 **Fix.** Each side now acts first and looks afterwards. A restart lists its copy in a held tag, and then checks that the workflow is unerased. An erasure reads the list again once it is ordered. The list's name ends in the first number that puts it on the workflow's shard, so an ordinary erasure needs no second shard.
 A copy that is listed and not there yet may come at any time, so the erasure is refused. A restart that meets an erasure takes the copy's ID with an empty record, which stops any twin.
 
+The first form of this took a trimmed copy for gone, and followed the chain for at most 256 reads. A model acting as tester found the input in the copy's trimmed records on disk, and outran the search with 60 restarts. Now a listed copy counts until it has been erased, so the search never goes past one. Its tombstones or the metalog's list of erasures show that, and once both have gone the copy must be erased again.
+
 **Rejected,** by reasoning.
 
 | way | why not |
@@ -426,7 +428,7 @@ A copy that is listed and not there yet may come at any time, so the erasure is 
 
 **What remains.** Release 0.5.0 listed nothing. Repeating one of its restarts lists it while the original is kept. After that only a search of the whole log could find a copy with a `new_id`.
 
-**Test.** `ErasedRestarts.*` in tests/dispatcher/erased_restarts_test.cc. The four newest fail without the fix.
+**Test.** `ErasedRestarts.*` in tests/dispatcher/erased_restarts_test.cc. Four of them fail without the fix.
 
 ## erasure-reads-every-later-record-of-a-further-tag
 

@@ -54,30 +54,35 @@ TEST_F(ErasedRestarts, GoFromTheLastCopyBackToTheOriginal) {
     EXPECT_EQ(try_to_erase(id), "") << id;
 }
 
-TEST_F(ErasedRestarts, AreFoundByTheirDefaultIdsOnceTheOriginalIsGone) {
+TEST_F(ErasedRestarts, WithNoListAreFoundByTheirDefaultIdsOnceTheOriginalIsGone) {
   start_and_fail("ship/1");
   fail(restart("ship/1"));
   restart("ship/1~2");
+  for (const wire::HeldTag& held : cluster.engine(0).held("ship/")) {
+    if (held.tag != "ship/1~3") release(held.tag);
+  }
   trim_all();
   for (const char* id : {"ship/1", "ship/1~2"})
     EXPECT_THAT(try_to_erase(id), HasSubstr("as ship/1~3, ")) << id;
   for (const char* id : {"ship/1~3", "ship/1~2", "ship/1"}) EXPECT_EQ(try_to_erase(id), "") << id;
 }
 
-TEST_F(ErasedRestarts, AreFoundUnderAnyIdOnceTheWorkflowsBetweenAreForgotten) {
-  std::string longest = "ship/1";
-  while (longest.size() < kMaxTagBytes - 1) longest += "é";
-  start_and_fail(longest);
-  fail(restart(longest, "ship/2"));
-  fail(restart("ship/2"));
-  restart("ship/2~2", "ship/3");
-  EXPECT_EQ(list().size(), 1);
+// A trim leaves the bytes on disk.
+TEST_F(ErasedRestarts, GoFromTheLastCopyBackUnderAnyIdsThoughTheyAreTrimmedOrForgotten) {
+  std::vector<std::string> chain{"ship/1"};
+  while (chain[0].size() < kMaxTagBytes - 1) chain[0] += "é";
+  start_and_fail(chain[0]);
+  while (chain.size() < 70) {
+    chain.push_back(restart(chain.back(), chain.size() % 3 == 1 ? text("ship/", chain.size()) : ""));
+    fail(chain.back());
+  }
+  EXPECT_THAT(list(), testing::Each(testing::Key(testing::Not(HasSubstr("restarts")))));
   for (const bool forget : {false, true}) {
     trim_all(forget);
-    for (const char* id : {longest.c_str(), "ship/2", "ship/2~2"})
-      EXPECT_THAT(try_to_erase(id), HasSubstr("as ship/3, ")) << id;
+    for (size_t i = 0; i + 1 < chain.size(); ++i)
+      EXPECT_THAT(try_to_erase(chain[i]), HasSubstr(text("as ", chain[i + 1], ", "))) << i;
   }
-  for (const char* id : {"ship/3", longest.c_str()}) EXPECT_EQ(try_to_erase(id), "") << id;
+  for (; !chain.empty(); chain.pop_back()) EXPECT_EQ(try_to_erase(chain.back()), "") << chain.back();
 }
 
 // The restart stalls before each of its appends in turn, for as long as an erasure takes.

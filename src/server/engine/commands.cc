@@ -112,9 +112,7 @@ void Commands::check_for_key(Command& command, const Check& check) {
 }
 
 void Commands::begin_search(Command& command, CopySearch::Scope scope) {
-  command.search.emplace(std::get<wire::EraseCommand>(command.body).tag, scope, [this](Bytes tag) {
-    return context_.state().home_of_slot(slot_of(context_.env.cluster, tag));
-  });
+  command.search.emplace(std::get<wire::EraseCommand>(command.body).tag, scope, context_);
 }
 
 void Commands::check_for_copy(Command& command, const Check& check) {
@@ -128,7 +126,7 @@ void Commands::check_for_copy(Command& command, const Check& check) {
           ? text("the workflow is being restarted as ", search.copy(), ". Erase that once it has begun. ",
                  "If the restart was interrupted, repeat it, or stop it by appending any record to that tag")
           : text("the workflow was restarted as ", search.copy(),
-                 ", which has a copy of its data. Erase that ",
+                 ", whose records have its data, on disk even once they are trimmed. Erase that ",
                  is_erased ? "too, and repeat this erasure" : "first");
   refuse(command, {wire::ErrorCode::kInvalid, message, {}, is_erased});
 }

@@ -7,15 +7,14 @@
 namespace metalog::engine {
 namespace {
 
-// Anyone who may append could otherwise make a tag that can't be erased within a timeout.
-constexpr size_t kMostLooks = 256;
+// For copies that no list names. A busy tag, or users' own IDs of the default form, could otherwise keep a
+// tag from being erased within a timeout.
+constexpr size_t kMostUnlistedLooks = 256;
 
 }  // namespace
 
-CopySearch::CopySearch(std::string workflow, Scope scope, HomeOf home_of)
-    : workflow_(std::move(workflow)),
-      home_of_(std::move(home_of)),
-      reads_history_(scope == Scope::kListAndHistory) {
+CopySearch::CopySearch(std::string workflow, Scope scope, const Context& context)
+    : workflow_(std::move(workflow)), context_(&context), reads_history_(scope == Scope::kListAndHistory) {
   read_list(workflow_);
 }
 
@@ -48,17 +47,19 @@ void CopySearch::on_check(const Check& check) {
     // erasure.
     const bool is_copy = record.id == wire::kCopyId && check.last > candidate_.named_at &&
                          json::View::of(record.data)["of"].text() == candidate_.original;
-    is_copy ? void(stage_ = Stage::kFound) : try_next_candidate();
+    if (is_copy) stage_ = Stage::kFound;
+    if (!is_copy) candidate_.listed == Listed::kNo ? try_next_candidate() : on_no_mark(check);
   } else {
     on_no_mark(check);
   }
-  if (++looks_ == kMostLooks && !is_over()) stage_ = Stage::kFoundNone;
 }
 
 void CopySearch::read_list(const std::string& original) {
   stage_ = Stage::kReadingList;
   lister_ = original;
-  look_ = {wire::restarts_tag_of(original, home_of_)};
+  look_ = {wire::restarts_tag_of(original, [this](Bytes tag) {
+    return context_->state().home_of_slot(slot_of(context_->env.cluster, tag));
+  })};
 }
 
 // The newest record about a copy counts.
@@ -68,15 +69,25 @@ void CopySearch::on_listed(SeqNum seq, const RecordView& record) {
   const auto fields = json::View::of(record.data);
   const Bytes copied = fields["copied"].spelling();
   const Listed listed = copied.empty() ? Listed::kBegun : copied == "true" ? Listed::kCopied : Listed::kVoid;
-  add({fields["as"].text(), lister_, {}, listed});
+  add({fields["as"].text(), lister_, {}, listed, seq});
 }
 
+// The erasure of a copy has looked for that one's own copies. If the metalog no longer lists it, and a trim
+// has taken its tombstones, the copy must be erased once more.
 void CopySearch::on_no_mark(const Check& check) {
   const bool is_used = check.last != SeqNum();
-  if (!is_used && candidate_.listed == Listed::kBegun) {
+  const Listed listed = candidate_.listed;
+  // An unlisted one may be gone, and have been restarted in its turn.
+  if (listed == Listed::kNo && is_used) return read_list(candidate_.copy);
+  const bool is_erased =
+      (stage_ == Stage::kReadingMark && check.record.empty() && check.last >= check.kept_from) ||
+      context_->state().erasures().covers(context_->hasher()(candidate_.copy), candidate_.listed_at);
+  const bool may_be_trimmed =
+      listed == Listed::kCopied || (listed == Listed::kBegun && check.kept_from > candidate_.listed_at);
+  if (listed == Listed::kBegun && !is_used) {
     stage_ = Stage::kFoundUnfinished;
-  } else if (candidate_.listed == Listed::kCopied || (is_used && candidate_.listed != Listed::kVoid)) {
-    read_list(candidate_.copy);  // It may be gone, and have been restarted in its turn.
+  } else if (may_be_trimmed && !is_erased) {
+    stage_ = Stage::kFound;
   } else {
     try_next_candidate();
   }
@@ -102,11 +113,13 @@ void CopySearch::on_record(SeqNum seq, const RecordView& record) {
 }
 
 void CopySearch::read_back() {
+  if (++unlisted_looks_ > kMostUnlistedLooks) return try_next_candidate();
   stage_ = Stage::kReadingBack;
   look_ = {workflow_, {}, read_back_to_ - 1};
 }
 
 void CopySearch::add_default_copies(const std::string& original) {
+  if (++unlisted_looks_ > kMostUnlistedLooks) return;
   add({wire::first_copy_of(original), original});
   add({wire::next_copy_after(original), original});
 }

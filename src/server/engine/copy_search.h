@@ -6,7 +6,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <set>
 #include <string>
 #include <tuple>
@@ -25,15 +24,14 @@ class CopySearch {
   };
 
   enum class Scope : uint8_t { kList, kListAndHistory };
-  using HomeOf = std::function<ShardId(Bytes tag)>;
 
-  CopySearch(std::string workflow, Scope scope, HomeOf home_of);
+  CopySearch(std::string workflow, Scope scope, const Context& context);
 
   // What to check next, until it is over.
   const Look& look() const { return look_; }
   void on_check(const Check& check);
   bool is_over() const { return stage_ >= Stage::kFound; }
-  // Empty if there is none, or it has been erased.
+  // Empty if there is none, or it has been erased. A trim isn't enough, since it leaves the bytes on disk.
   Bytes copy() const { return stage_ == Stage::kFoundNone ? Bytes() : Bytes(look_.tag); }
   // The copy isn't there yet, and may come at any time.
   bool is_unfinished() const { return stage_ == Stage::kFoundUnfinished; }
@@ -57,6 +55,7 @@ class CopySearch {
     std::string original;
     SeqNum named_at{};  // By the original's history. Zero if that is gone, or the list names it.
     Listed listed = Listed::kNo;
+    SeqNum listed_at{};
   };
 
   void read_list(const std::string& original);
@@ -69,12 +68,12 @@ class CopySearch {
   void try_next_candidate();
 
   std::string workflow_;
-  HomeOf home_of_;
+  const Context* context_;
   bool reads_history_;
   Look look_;
   Stage stage_{};
   std::string lister_;  // Whose list it reads.
-  size_t looks_ = 0;
+  size_t unlisted_looks_ = 0;
   bool has_result_ = false;
   SeqNum read_back_to_;
   std::deque<Candidate> candidates_;
