@@ -89,7 +89,22 @@ A model that wrote none of this put misbehaving gateways before a limit of 2. La
 - A gateway compressed each 200, so no report was understood, and a suspect was stranded as before. Calls now ask for no compression, and every second retry after an unmarked success asks for a status in place of a report.
 
 With those mended, one hedged run in 35 still had 3 calls at once. The likely cause, by reading, was a claim that was appended after the other copy's suspension, and a suspension now takes a run's unused places.
-A copy that reads the history first, and fails before the other has claimed, can still free the place.
+
+A copy that read the history, and failed before the other had claimed, still freed the place. One rule now covers all such failures: a report frees places only if the run has a record that shuts a copy out. Otherwise the dispatcher revokes them first.
+Revoking before each repeat for other code would add 64 records a minute to a workflow that no code fits, so such a repeat keeps its number, and is one more copy.
+
+Reading the code for that rule found two more ways past a limit. A claim gave its condition up after three conflicts, and could then follow its own revocation. And under a step's eighth claim neither copy left a record, so both called.
+That now takes `placed/CALL`. So a limited step that keeps failing adds a record for each call, which the backoff bounds.
+
+## Calls whose records are gone
+| a search meets a history that has lost recent records, and | verdict |
+| --- | --- |
+| lists a call at the limit that the table had for it | An erasure also takes the suspension among the notes, so a successor never learns the limit. |
+| keeps the lost dispatcher's limits shut for one timeout | Right, but every dispatcher that starts searches. A service that erases each workflow after its end would stop at every restart. |
+| **does that only if some heartbeat says that a dispatcher has lately been lost** | Chosen. A newcomer inherits the doubt from the last heartbeat. Below cluster version 3 there is always doubt. |
+
+With erasures in `RandomLimits`, 4 of about 70 seeds still failed, since a gateway's own 200 freed the place of an erased workflow's call. Only the timeout does now.
+One of 300 more showed an older fault. A dispatcher that was stopped before it had read the last heartbeat wrote a farewell that named no members, and its next boot took that for the word of a lone one.
 
 ## A limit that isn't set
 | option | verdict |
@@ -114,7 +129,7 @@ An idle log's time stands still, so an engine adds the time since it saw the las
 ## Where this meets other features
 | feature | what happens |
 | --- | --- |
-| trims and erasures | If a call's records are gone and its answer is lost, its place stays taken until the timeout. A search after a crash can't see such a call at all. A saved table keeps an ended workflow's ID for one timeout. |
+| trims and erasures | If a call's records are gone and its answer is lost, its place stays taken until the timeout. After a crash, the limits stay shut for that long. A saved table keeps an ended workflow's ID for one timeout. |
 | holds | `freed/` may follow the result, and holds nothing. |
 | restores | The dispatcher begins anew, and searches. A call's number is random, so no restored claim has it. |
 | upgrades | Saved departures, keys' periods and errands' full reports wait for cluster version 3. An old dispatcher asks for no report, and an old handler's claims name no call, so they count until its success. |

@@ -23,8 +23,13 @@ Trying the other deploys showed that records aren't enough:
 - A cancel checks failing code against the history. If a bad deploy crashed on just one path, the other one then fitted, and a charge in dollars was refunded in cents. So a failure is evidence only if the code has already passed a record by.
 
 ## What is left
-If both paths have made the same records and waits so far, the history of code from before the patch equals that of code from after its deletion. The first must get false, so the second does too. The manual says to keep the call for one more release then.
-Likewise, a deploy that changes only the old path's steps, while the new path has exactly the history's, moves those workflows to the new one. They used to halt.
+Two cases can't be fixed, so they are among the manual's limits, and `test_workflow_replays.py` tries the safe way of each.
+
+- Both paths have made the same records and waits so far. The history may be from before the patch, which needs false, or from after its deletion, which needs true. Steps' functions are opaque, so the bytes are equal. A fingerprint of the code doesn't help, since a revert and a deletion are both later releases that never ask. A refusal would halt every patch that changes only what a step does.
+- The history has the step `a`, from code that never asked, and today's code has `a` on its new path and `b` on its old. Either `a` was the old path, and a deploy has renamed it while the workflow slept, which needs a halt. Or `a` was deployed without the call, which needs true.
+
+The second case used to cover workflows that had already been told false. Such a run now appends `old/NAME`, and no later one infers the new path. That costs one record for each patch that a workflow lacks. An SDK of 0.5.0 ignores it, and never infers either.
+The price is a halt in one scene: the forgotten call is added, and the release without it goes on serving until the paths part.
 
 Each doubt costs one more read and replay of the round. That happens once, since the patch is then recorded. A workflow that fits neither path pays it at every call, with at most 32 such replays.
 

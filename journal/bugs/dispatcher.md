@@ -902,3 +902,23 @@ With a load average of about 190, none of about 300 new workflows in each of thr
 If two beats in a row were slow, that time grows with them, or a slow log would stop all limited steps.
 
 **Test:** `Limited.ADispatcherThatWakesUsesNoPlaceThatItHasLost`.
+
+## copy-of-a-call-frees-its-place
+
+**A proxy's second copy of a call freed the place that the first used**
+
+**Cause:** A failed run's report freed its places once it had read the history, though the other copy could still claim. Under a step's eighth claim both copies called, and a claim that had lost three conflicts could follow its revocation.
+
+**Fix:** [A report frees places only after a record that shuts a copy out](../answers-and-places.md#a-second-readers-finds).
+
+**Test:** The three tests about copies and conditions in tests/sdk/test_workflow_limits.py.
+
+## erased-workflows-call-leaves-its-limit
+
+**After a crash, the call of an erased or trimmed workflow no longer counted**
+
+**Cause:** The search for a lost dispatcher's calls goes by claims, and those were gone.
+
+**Fix:** [The limits stay shut until such a call has timed out](../answers-and-places.md#calls-whose-records-are-gone).
+
+**Test:** `HungCall.CountsThough...` in tests/dispatcher/limits_test.cc. `RandomLimits` now erases workflows too.

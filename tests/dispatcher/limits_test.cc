@@ -449,6 +449,75 @@ TEST_F(HungCall, IsFoundThoughItsWorkflowHasEndedBeforeTheTableWasSaved) {
   expect_place_to_outlast_a_crash();
 }
 
+TEST_F(HungCall, IsFoundThoughADispatcherHasStoppedJustAsItStarted) {
+  claim_limited_step("ship/a");
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  for (Duration life = 0us; life < 3ms; life += 100us) {
+    dispatchers[0].boot();
+    cluster.run_for(life);
+    dispatchers[0].stop();
+    dispatchers[0].host().wake();
+    cluster.run_until("it has stopped", [&] { return !dispatchers[0].host().up(); });
+  }
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, CountsThoughItsHistoryHasBeenErased) {
+  claim_limited_step("ship/a");
+  erase("ship/a");
+  cluster.run_for(3s);
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, CountsThoughItsHistoryIsErasedWhileNoDispatcherIsUp) {
+  claim_limited_step("ship/a");
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  erase("ship/a");
+  cluster.run_for(1s);
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(HungCall, CountsThoughItsHistoryHasBeenTrimmed) {
+  claim_limited_step("ship/a");
+  EXPECT_TRUE(*cancel("ship/a", true));
+  cluster.run_for(1s);
+  trim_all();
+  expect_place_to_outlast_a_crash();
+}
+
+TEST_F(Limited, AnErasureDoesNotMakeARollingRestartShutALimit) {
+  options.functions[0].timeout = 1min;
+  begin({{"ship/", "dhl", 1}});
+  start("ship/a", {.limit = "dhl"});
+  ASSERT_TRUE(await_end("ship/a"));
+  erase("ship/a");
+  for (DispatcherProcess& process : dispatchers) {
+    process.stop();
+    cluster.run_for(2s);
+    process.boot();
+    await_seats();
+    start("ship/" + process.host().name(), {.limit = "dhl"});
+    EXPECT_TRUE(await_end("ship/" + process.host().name(), 5s));
+  }
+}
+
+TEST_F(Limited, ACallThatMeetsOldCodeIsRepeatedUnderItsNumber) {
+  bool has_place = false;
+  fate = [&](const std::string& /*id*/) {
+    return has_place && admissions["dhl"].size() % 4 != 0 ? Fate::kMeetsOldCode : Fate::kRuns;
+  };
+  std::set<uint64_t> numbers;
+  before_call = [&](const dispatcher::Call& call) {
+    has_place = call.places > 0;
+    if (has_place) numbers.insert(call.number);
+  };
+  begin({{"ship/", "dhl", 1}});
+  start_many("ship/", 20, {.limit = "dhl"});
+  EXPECT_TRUE(await_ends(20));
+  EXPECT_GE(admissions["dhl"].size(), 80);
+  EXPECT_LT(numbers.size(), 30) << "chance ends only a few rows of repeats";
+}
+
 TEST_F(HungCall, IsFoundThoughItsWorkflowHasBeenCalledAgain) {
   claim_limited_step("ship/a");
   cluster.run_for(1s);

@@ -1,6 +1,6 @@
 // No more functions of a limited step run at once than the limit has places, whatever becomes of dispatchers,
-// their engines and their calls' answers, and though workflows drop such steps or are ended by force.
-// METALOG_SEEDS=FIRST,COUNT runs other seeds.
+// their engines and their calls' answers, and though workflows drop such steps, are ended by force or are
+// erased. METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
 #include "server/workflows/history/requests.h"
 #include "sim/random_run/draw.h"
@@ -76,6 +76,12 @@ class LimitedRun {
     if (trouble_ != Trouble::kAll) return;
     if (random_.chance(0.2)) after(random_.between(0s, 2s), [=, this] { rig_.signal(id); });
     if (random_.chance(0.2)) after(random_.between(0s, 2s), [=, this] { end_by_force(id); });
+    if (random_.chance(0.05)) after(random_.between(0s, 2s), [=, this] { erase(id); });
+  }
+
+  void erase(const std::string& id) {
+    rig_.erase(id);
+    rig_.ended.emplace(id, now());
   }
 
   void end_by_force(const std::string& id) {

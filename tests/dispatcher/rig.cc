@@ -315,7 +315,8 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
     if (drawn == Fate::kSaysGone) answer({Kind::kGone});
     if (drawn == Fate::kAnswersWithoutRunning) respond({.kind = Kind::kDone, .source = Source::kUnmarked});
     if (drawn == Fate::kMeetsAnError) respond(gateways_answer);
-    if (drawn == Fate::kMeetsOldCode) answer({.error = "HistoryMismatch", .is_unfit = true});
+    if (drawn == Fate::kMeetsOldCode)
+      answer({.error = "HistoryMismatch", .is_unfit = true, .is_busy = call.places > 0});
   });
 }
 

@@ -1,5 +1,6 @@
 """A step with a limit is called only in a call that has a place for it."""
 
+import itertools
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -113,6 +114,38 @@ class Limits(Stories):
         gate.open()
         given = answer()
         self.assertEqual((given["status"], given["calls"], self.ids(id)[-1]), (508, [], last))
+
+    @story()
+    def test_a_failure_frees_the_places_only_if_its_claim_shuts_a_copy_of_the_call_out(self, id):
+        self.begin_with(id, "two_limits")
+        self.call(id, "two_limits", fields=self.places(id))
+        place = self.places(id) | {"call": 7, "report": 1}
+        unclaimed = json.loads(self.call(id, "refunds", fields=place)["text"])
+        claimed = json.loads(self.call(id, "two_limits", fields=place, fails=["second"] * 4)["text"])
+        self.assertEqual((unclaimed["outcome"], unclaimed.get("busy")), ("failed", True))
+        self.assertEqual((claimed["outcome"], claimed.get("busy")), ("failed", None))
+
+    @story()
+    def test_under_the_shared_claim_only_one_copy_of_a_call_takes_its_place(self, id):
+        self.begin_with(id, "two_limits")
+        place = self.places(id)
+        for number in range(8):
+            self.call(id, "two_limits", 500, fields=place | {"call": number + 1}, fails=["first"])
+        finish = self.held(id, "two_limits", "first", fields=place | {"call": 9})
+        self.assertEqual(self.call(id, "two_limits", 508, fields=place | {"call": 9})["calls"], [])
+        self.assertEqual(finish()["calls"], ["first"])
+
+    @story()
+    def test_a_claim_keeps_its_condition_however_many_signals_overtake_it(self, id):
+        self.begin_with(id, "two_limits")
+        answer, *gates = self.stalled(id, "two_limits", *["call/"] * 5, fields=self.places(id))
+        for gate, next in itertools.pairwise(gates):
+            self.signal(id, "noise")
+            gate.open()
+            next.await_run()
+        self.revoke(id)
+        gates[-1].open()
+        self.assertEqual(answer()["calls"], [])
 
     @story()
     def test_a_claim_that_a_twins_suspension_overtakes_is_dropped(self, id):

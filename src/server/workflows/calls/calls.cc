@@ -255,6 +255,7 @@ void Calls::forget(ShardId shard) {
 }
 
 void Calls::bequeath(const std::function<void(bool is_listed)>& done) {
+  may_call_ = false;
   std::vector<Orphan> calls;
   for (const auto& [deadline, route] : deadlines_) {
     const auto& [at, number] = deadline;
@@ -267,6 +268,7 @@ void Calls::bequeath(const std::function<void(bool is_listed)>& done) {
 }
 
 Time Calls::poll(bool may_call) {
+  may_call_ = may_call;
   const Time now = context_.now();
   while (!deadlines_.empty() && deadlines_.begin()->first.first <= now)
     time_out(*deadlines_.begin()->second, deadlines_.begin()->first.second);
@@ -370,35 +372,37 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
   route.lane.note_call(queued.queue);
   const uint32_t places = permit ? permit->places() : 0;
   const uint64_t admitted = permit ? table.limit_wait(queued.handle)->suspension : 0;
-  const Time now = context_.now();
-  const std::optional<Correspondent> runner = errands_.runner_for(route.function->prefix, number);
-  deadlines_.emplace_hint(deadlines_.end(), Deadline{now + route.function->timeout, number}, &route);
-  route.open.emplace_hint(route.open.end(), number,
-                          Open{{queued.shard, workflow.call, std::string(workflow.id())},
-                               now,
-                               route.function->timeout,
-                               queued.queue,
-                               std::move(permit),
-                               partitions_[queued.shard]->position(),
-                               runner,
-                               time_ms,
-                               admitted});
-  if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
-    route.open.at(number).lingers_from = now + kTimeBeforeLingering;
   // A gateway may rewrite the bodies of successes. Then only a status can say why a run doesn't get on.
   const bool asks_for_report = !route.has_old_handler || workflow.failures % 2 == 0;
-  const Call call{number,
-                  route.function,
-                  workflow.id(),
-                  workflow.failures + 1U,
-                  time_ms,
-                  has_suspects(queued.queue),
-                  queued.queue == Queue::kSpareSuspects,
-                  places,
-                  admitted,
-                  asks_for_report};
-  const auto done = [this, &route, number](const Answer& answer) { on_reply(route, number, answer); };
-  runner ? errands_.call(*runner, call, done) : context_.caller.call(call, done);
+  Open open{.target = {queued.shard, workflow.call, std::string(workflow.id())},
+            .queue = queued.queue,
+            .permit = std::move(permit),
+            .position = partitions_[queued.shard]->position(),
+            .runner = errands_.runner_for(route.function->prefix, number),
+            .call = {.number = number,
+                     .function = route.function,
+                     .attempt = workflow.failures + 1U,
+                     .time_ms = time_ms,
+                     .is_alone = has_suspects(queued.queue),
+                     .is_in_group = queued.queue == Queue::kSpareSuspects,
+                     .places = places,
+                     .admitted = admitted,
+                     .asks_for_report = asks_for_report}};
+  if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
+    open.lingers_from = context_.now() + kTimeBeforeLingering;
+  send(route, route.open.emplace_hint(route.open.end(), number, std::move(open))->second);
+}
+
+void Calls::send(Route& route, Open& open) {
+  Call call = open.call;
+  call.id = open.target.id;
+  open.began = context_.now();
+  open.timeout = call.function->timeout;
+  deadlines_.emplace_hint(deadlines_.end(), Deadline{open.began + open.timeout, call.number}, &route);
+  const auto done = [this, &route, number = call.number](const Answer& answer) {
+    on_reply(route, number, answer);
+  };
+  open.runner ? errands_.call(*open.runner, call, done) : context_.caller.call(call, done);
 }
 
 std::optional<Table::Handle> Calls::find(const Target& target, Activity activity) const {

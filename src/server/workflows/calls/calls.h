@@ -59,9 +59,8 @@ class Calls {
     std::unique_ptr<Limits::Permit> permit;
     uint64_t position = 0;                // Its run's records lie after this.
     std::optional<Correspondent> runner;  // If it is an errand.
-    uint64_t time_ms = 0;                 // These two are as in Call.
-    uint64_t admitted = 0;
-    Time over_since = kNever;  // The log has shown that its run is over.
+    Call call;                            // Without its ID.
+    Time over_since = kNever;             // The log has shown that its run is over.
     Time lingers_from = kNever;
     bool is_lingering = false;
     std::optional<Answer> doubtful;  // Then no other answer will come.
@@ -96,6 +95,7 @@ class Calls {
   void fire_timers();
   void fire_wall_timers();
   void start(Route& route, const Lane::Queued& queued);
+  void send(Route& route, Open& open);
   void await_orphan(ShardId shard, const std::string& id);
   void ask_for_permit(Lane& lane, const Lane::Queued& queued);
   void stop_asking(Limits::Waiter waiter);
@@ -134,6 +134,7 @@ class Calls {
       asking_;                            // Each keeps a place while it asks for a permit.
   std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.
   size_t seats_ = 1;
+  bool may_call_ = false;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
   Time wall_timers_at_{};
   Time close_at_{};

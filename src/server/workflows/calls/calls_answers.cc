@@ -78,6 +78,12 @@ void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
   if (seems_done) route.has_old_handler = answer.source == Source::kUnmarked;
   // The notes must bear any success out.
   if (!answer.leaves_doubt() || (seems_done && !open.permit)) return on_answer(route, number, answer);
+  // Under the same number, the repeat is one more copy of the call, so its places needn't be revoked first.
+  if (answer.is_unfit && open.permit && !open.runner && open.call.function == route.function && may_call_ &&
+      limits_.is_sure_of_places() && repeats_for_other_code(route)) {
+    CHECK(deadlines_.erase({open.began + open.timeout, number}) == 1);
+    return send(route, open);
+  }
   open.doubtful = answer;
   // The pace needn't wait for the history. If it did, a dispatcher with a large window would leave the others
   // fewer gaps.
@@ -91,7 +97,8 @@ void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
   }
   open.inquiry = std::make_unique<Inquiry>(
       context_,
-      Inquiry::Subject{open.target.id, number, open.time_ms, open.timeout, open.position, open.admitted},
+      Inquiry::Subject{open.target.id, number, open.call.time_ms, open.timeout, open.position,
+                       open.call.admitted},
       seems_done && !answer.is_busy, now + route.late_starts.patience(now - open.began, now),
       [this, &route, number](Inquiry::Finding finding) { on_finding(route, number, finding); });
 }
@@ -182,7 +189,9 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
     if (answer.has_come_over_http()) throttle.on_served_call(context_.now(), route.open.size() + 1);
     if (answer.has_come_over_http() && open.queue == Queue::kRetries) throttle.on_served_retry();
     if (workflow != nullptr) workflow->refusals = 0;
-    if (answer.is_unfit) return workflow != nullptr && repeats_for_other_code(route);
+    // One that has kept its places has been repeated already.
+    const bool was_repeated = answer.is_busy && !open.runner && open.call.function == route.function;
+    if (answer.is_unfit) return workflow != nullptr && !was_repeated && repeats_for_other_code(route);
     return answer.kind == Answer::Kind::kSuspect && open.queue != Queue::kSuspects &&
            open.queue != queue_of_suspect(answer);
   }

@@ -63,6 +63,7 @@ void Dispatcher::ask_for_erasures() {
     const auto erased = reply ? decode<wire::ErasedTags>(*reply) : std::nullopt;
     if (!erased) return;
     roster_->note_erasures(erased->last());
+    if (erased->trimmed_before.value <= 1) roster_->note_that_nothing_is_trimmed();
     sweep_.note_trim(erased->trimmed_before.value);
     for (const auto& partition : partitions_) {
       if (partition && partition->is_ready() && partition->erasures() >= after)

@@ -69,7 +69,8 @@ class Dispatcher final : Partition::Listener {
       partitions_,
       calls_.limits(),
       {std::bind_front(&Calls::timeout_of, &calls_), std::bind_front(&Calls::is_own, &calls_),
-       [this] { return !roster_->active().empty(); }, [this] { return roster_->have_all_searched(); }}};
+       [this] { return !roster_->active().empty(); }, [this] { return roster_->have_all_searched(); },
+       [this] { return roster_->may_have_lost_calls(); }}};
   TrimSweep sweep_{context_, partitions_};
   PaceSweep pace_sweep_{context_, [this] { return roster_ && roster_->seat() == 0U; }};
   Reach reach_{context_, layout_, [this] { return needs_functions(); }};

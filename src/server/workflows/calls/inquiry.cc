@@ -53,9 +53,9 @@ void Inquiry::look_again(Duration delay) {
 void Inquiry::on_calls(const LimitedCalls& calls) {
   const bool is_blind = calls.lost_before > subject_.admitted;
   const bool is_over = calls.ended_runs.contains(subject_.number) || calls.has_result;
-  if (uses_places(calls, seems_done_ && is_over) || (is_blind && !seems_done_)) return look_again(kPeriod);
+  if (uses_places(calls, seems_done_ && is_over) || is_blind) return look_again(kPeriod);
   const bool has_begun = calls.last_claim > subject_.position;
-  if (is_over || is_blind) return finish(Finding::kFinished);
+  if (is_over) return finish(Finding::kFinished);
   // A run suspends right after its limited steps.
   if (has_begun && !std::exchange(was_idle_, true)) return look_again(kPeriod);
   if (!has_begun && context_.now() < revoke_at_)

@@ -279,7 +279,7 @@ class Copier {
       if (record == step->first_call && record->seq < cut_ && is_resumed(*step) && !step->is_abandoned())
         place_closed_claim(name, *record);
     } else if (name.starts_with(wire::kSignalPrefix) ||
-               (record->seq < cut_ && begins_with_any(name, {"patch/", "wait/", kClosedId}))) {
+               (record->seq < cut_ && begins_with_any(name, {"patch/", "old/", "wait/", kClosedId}))) {
       place(record->seq, name, record->data);
     } else if (record->seq < cut_ && begins_with_any(name, {"sleep/", "deadline/"})) {
       place_timer(name, *record);

@@ -40,6 +40,7 @@ class Reading : public std::enable_shared_from_this<Reading> {
     for (const client::Record& record : page) {
       calls_.last = std::max(calls_.last, record.seq);
       oldest_ = record.seq;
+      calls_.oldest_ms = record.time_ms;
       if (record.tag != id_ || record.id.starts_with(wire::kSignalPrefix)) continue;
       const Bytes name = without_round(record.id);
       const bool is_suspension = record.id.starts_with(kSuspendPrefix);

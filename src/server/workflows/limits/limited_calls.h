@@ -23,7 +23,8 @@ struct LimitedCalls {
   bool has_result = false;
   uint64_t last = 0;  // Its newest record,
   uint64_t last_claim = 0;
-  uint64_t lost_before = 0;  // A trim or an erasure may have taken records below this number.
+  uint64_t lost_before = 0;         // A trim or an erasure may have taken records below this number.
+  uint64_t oldest_ms = UINT64_MAX;  // The time of the oldest record that was read.
 };
 
 void read_limited_calls(Context& context, const std::string& id, Duration timeout,

@@ -75,6 +75,7 @@ class Limits {
   // From then on this dispatcher may have lost its pools' places, and has no permits for them but those in
   // use.
   void set_sure_of_places(Time until);
+  bool is_sure_of_places() const { return context_.now() < sure_until_; }
   // That pool's gate gives no permit until `open_all`. False if the pool is no limit's.
   bool shut(const std::string& pool);
   void shut_all() { are_all_shut_ = true; }
@@ -112,7 +113,6 @@ class Limits {
 
   const Rule* rule_for(Waiter waiter) const;
   std::shared_ptr<Rule> rule_for(Bytes id, const LimitName& name, const TagHasher& hasher) const;
-  bool is_sure_of_places() const { return context_.now() < sure_until_; }
   bool is_shut(const Limit& limit, uint64_t gate) const;
   // Zero unless it could use a permit of that gate.
   uint32_t places_wanted(Waiter waiter, const Gate& gate) const;

@@ -24,8 +24,14 @@ void OrphanSearch::begin(const std::optional<Bids>& lost) {
   context_.after(kPeriod, search_->lifetime.guard([this] { go_on(); }));
 }
 
+// Each dispatcher that starts searches, and an erasure must not make every restart stop the limits.
+bool OrphanSearch::is_searching() const {
+  return search_ && (search_->stage != Stage::kDone ||
+                     (context_.log_time_ms() < search_->blind_until_ms && hooks_.may_have_lost_calls()));
+}
+
 void OrphanSearch::go_on() {
-  if (context_.now() >= search_->until || (search_->stage == Stage::kDone && hooks_.have_all_searched())) {
+  if (context_.now() >= search_->until || (!is_searching() && hooks_.have_all_searched())) {
     search_.reset();
     limits_.orphans().read();
     return limits_.open_all();
@@ -58,9 +64,9 @@ void OrphanSearch::add_candidates(const Partition& partition) {
   const auto is_recent = [&](Bytes id, uint64_t time_ms) {
     return time_ms + hooks_.timeout_of(id) / 1ms > context_.log_time_ms();
   };
-  std::set<Bytes> departed;
+  std::map<Bytes, uint64_t> departed;
   for (const auto& [id, time_ms] : partition.departures().entries()) {
-    if (limits_.may_be_shut_for(id) && is_recent(id, time_ms)) departed.insert(id);
+    if (limits_.may_be_shut_for(id) && is_recent(id, time_ms)) departed.emplace(id, time_ms);
   }
   table.for_each([&](Table::Handle handle) {
     const Workflow& workflow = table.at(handle);
@@ -71,10 +77,12 @@ void OrphanSearch::add_candidates(const Partition& partition) {
     // It may have dropped a step that is still running, and have gone on to another wait.
     const bool was_active =
         workflow.phase < Phase::kLost && is_recent(id, (workflow.active_s + uint64_t{1}) * 1000);
-    if (departed.erase(id) > 0 || is_at_gate || was_active)
-      search_->candidates.push_back({std::string(id), is_at_gate});
+    const auto left = departed.extract(id);
+    // An erasure may have taken the note that named a lost one's limit.
+    if (left || is_at_gate || was_active || workflow.phase == Phase::kLost)
+      search_->candidates.push_back({std::string(id), is_at_gate, left ? left.mapped() : UINT64_MAX});
   });
-  for (const Bytes id : departed) search_->candidates.push_back({std::string(id)});
+  for (const auto& [id, time_ms] : departed) search_->candidates.push_back({std::string(id), false, time_ms});
 }
 
 // It insists, since the search ends anyway once the calls have timed out.
@@ -84,6 +92,7 @@ void OrphanSearch::read_history(const Candidate& candidate, const FanOut::Finish
     if (!calls) return context_.after(Context::kPause, again);
     const auto on_revoked = [=, this](bool is_revoked) {
       if (!is_revoked) return again();
+      note_gaps(candidate, *calls);
       list(candidate.id, *calls);
       finish({});
     };
@@ -93,6 +102,14 @@ void OrphanSearch::read_history(const Candidate& candidate, const FanOut::Finish
   };
   read_limited_calls(context_, candidate.id, hooks_.timeout_of(candidate.id),
                      search_->lifetime.guard(on_read));
+}
+
+// A history that begins after its workflow's departure is that of a later one, whose tag was forgotten.
+void OrphanSearch::note_gaps(const Candidate& candidate, const LimitedCalls& calls) {
+  const uint64_t kept_from_ms = std::min(calls.oldest_ms, context_.log_time_ms());
+  if (calls.lost_before == 0 && kept_from_ms <= candidate.departed_ms) return;
+  search_->blind_until_ms =
+      std::max<uint64_t>(search_->blind_until_ms, kept_from_ms + hooks_.timeout_of(candidate.id) / 1ms);
 }
 
 void OrphanSearch::list(const std::string& id, const LimitedCalls& calls) {

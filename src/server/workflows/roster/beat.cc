@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LateSchedule, prefix, late_ms, cause)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Bid, has, asks, wants, ticket)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Beat, name, members, counts, progress, claims, functions,
                                                 paused, is_early, base, changes, unreached, reached,
-                                                is_searching, lacks, boot, runs_errands, overdue)
+                                                is_searching, lacks, boot, runs_errands, overdue, doubt_ms)
 
 std::optional<Beat> Beat::parse(const client::Record& record) {
   // Earlier releases let any client append here.
@@ -24,8 +24,8 @@ std::optional<Beat> Beat::parse(const client::Record& record) {
 
 std::string Beat::data() const {
   nlohmann::json fields = *this;
-  for (const char* later :
-       {"base", "changes", "unreached", "reached", "is_searching", "lacks", "boot", "runs_errands"}) {
+  for (const char* later : {"base", "changes", "unreached", "reached", "is_searching", "lacks", "boot",
+                            "runs_errands", "doubt_ms"}) {
     if (fields[later] == nlohmann::json(fields[later].type())) fields.erase(later);
   }
   if (overdue.late_ms == 0) fields.erase("overdue");

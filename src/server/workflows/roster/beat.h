@@ -67,6 +67,9 @@ struct Beat {
   uint64_t boot = 0;                   // As in Context.
   bool runs_errands = false;
   LateSchedule overdue;  // For `metalog status`, if one is.
+
+  // From cluster version 3 on: for so long, a dispatcher that was lost may still have calls open.
+  uint64_t doubt_ms = 0;
 };
 
 // What the dispatchers at work last said.

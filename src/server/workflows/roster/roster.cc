@@ -59,7 +59,9 @@ void Roster::join() {
     }
     position_ = tail->upto;
     context_.log.read(client::Read::latest(kRosterTag), [this](const Reply<client::Page>& page) {
+      has_joined_ = true;
       take_members(page ? page->first() : std::nullopt);
+      if (!page || page->empty()) guess_until_ = context_.now() + context_.longest_timeout;
       follow();
       keep_beating();
     });
@@ -131,6 +133,12 @@ void Roster::take_members(const std::optional<client::Record>& last) {
   const std::string& self = context_.options.name;
   const bool has_all_bids = beat && beat->name == self && members_.size() == members_.count(self) &&
                             beat->base == 0 && !beat->is_searching;
+  if (beat) {
+    const bool has_unlisted_calls = !members_.contains(beat->name) && !beat->claims.empty();
+    doubt_until_ = context_.now() + (members_.contains(self) || has_unlisted_calls
+                                         ? context_.longest_timeout
+                                         : std::chrono::milliseconds(beat->doubt_ms));
+  }
   hooks_.on_loss(has_all_bids ? std::optional(beat->claims) : std::nullopt);
 }
 
@@ -146,7 +154,9 @@ void Roster::take(const client::Record& record) {
   std::ranges::sort(beat->members);
   update_members(*beat, record.seq);
   update_pools(*beat, record.seq);
-  if (beat->name != context_.options.name) hooks_.on_others_beat(*beat);
+  if (beat->name == context_.options.name) return;
+  if (beat->doubt_ms == 0 && newest_beat_ != 0 && record.seq > newest_beat_) guess_until_ = {};
+  hooks_.on_others_beat(*beat);
 }
 
 void Roster::update_pools(const Beat& beat, uint64_t seq) {
@@ -170,13 +180,13 @@ void Roster::introduce(const std::string& name, Pool& pool) const {
 
 void Roster::update_members(const Beat& beat, uint64_t seq) {
   if (std::ranges::count(beat.members, beat.name) == 0) {
-    if (members_.erase(beat.name) > 0) hooks_.on_loss(beat.claims);
+    if (members_.erase(beat.name) > 0) note_loss(beat.claims);
     return;
   }
   Member& member = members_[beat.name];
   owes_beat_ |= beat.name != context_.options.name && beat.functions != member.last.functions;
   if (const uint64_t boot = std::exchange(member.boot, beat.boot); boot != 0 && boot != beat.boot)
-    hooks_.on_loss(member.bids);
+    note_loss(member.bids);
   update_bids(member, beat);
   member.last = beat;
   member.heard = seq;
@@ -187,11 +197,21 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
     calm_at_ = context_.now();
 }
 
+Duration Roster::doubt() const {
+  return std::max({doubt_until_, guess_until_, context_.now()}) - context_.now();
+}
+
+void Roster::note_loss(const std::optional<Bids>& bids) {
+  if (!bids || !bids->empty())
+    doubt_until_ = std::max(doubt_until_, context_.now() + context_.longest_timeout);
+  hooks_.on_loss(bids);
+}
+
 void Roster::drop_silent(uint64_t since) {
   std::erase_if(members_, [&](const auto& it) {
     if (it.second.heard >= since) return false;
     was_dropped_ |= it.first == context_.options.name;
-    hooks_.on_loss(it.second.bids);
+    note_loss(it.second.bids);
     return true;
   });
 }
@@ -200,6 +220,14 @@ bool Roster::have_all_searched() const {
   return active_ == first_members(seats_) && std::ranges::all_of(active_, [&](const std::string& name) {
            const Beat& last = members_.at(name).last;
            return last.members == active_ && !last.is_searching;
+         });
+}
+
+bool Roster::may_have_lost_calls() const {
+  return context_.version < kThirdClusterVersion || doubt() > 0s ||
+         std::ranges::any_of(members_, [&](const auto& it) {
+           const Beat& last = it.second.last;
+           return std::ranges::count(active_, it.first) > 0 && (last.members != active_ || last.doubt_ms > 0);
          });
 }
 
@@ -303,6 +331,7 @@ bool Roster::has_news() const {
   const Beat now = own_beat();
   if (now.counts != self.last.counts || now.progress.due_ms != self.last.progress.due_ms) return true;
   if (!now.unreached.empty() || helps(now) || now.is_searching != self.last.is_searching) return true;
+  if ((now.doubt_ms > 0) != (self.last.doubt_ms > 0)) return true;
   if (std::ranges::any_of(pools_, [](const auto& pool) { return pool.second.has_news(); })) return true;
   // One that beats again and again sees work, and will drop those who stay silent.
   return trimmed_beat_ == self.heard || std::ranges::any_of(members_, [&](const auto& other) {
@@ -324,9 +353,10 @@ void Roster::check_own_beat() {
 }
 
 Beat Roster::own_beat() const {
-  Beat beat{.name = context_.options.name, .members = active_};
+  Beat beat{.name = context_.options.name, .members = active_.empty() ? first_members(seats_) : active_};
   std::erase(beat.members, beat.name);
   if (!leaving_ && !is_stepping_down_) beat.members.push_back(beat.name);
+  if (context_.version >= kThirdClusterVersion) beat.doubt_ms = doubt() / 1ms;
   hooks_.describe(beat);
   return beat;
 }
@@ -370,6 +400,8 @@ void Roster::beat(std::function<void()> done, bool is_early) {
 void Roster::leave(bool has_listed_calls, std::function<void()> done) {
   has_listed_calls_ = has_listed_calls;
   leaving_ = true;
+  // Its beat would name no members, and tell its next boot that nobody else has calls.
+  if (!has_joined_) return done();
   hooks_.on_change();
   beat(std::move(done));
 }

@@ -39,6 +39,8 @@ class Roster {
   Time sure_until() const { return sure_until_; }
   // Whether each active one has said, with these members, that it isn't searching.
   bool have_all_searched() const;
+  // False only if all active ones say that no dispatcher has lately gone without listing its calls.
+  bool may_have_lost_calls() const;
   // The last beats of those who say that they reach this function.
   std::vector<const Beat*> witnesses_of(const std::string& prefix) const;
   bool is_alive(const std::string& name, uint64_t boot) const;
@@ -46,6 +48,8 @@ class Roster {
   uint64_t position() const { return position_; }
   // The metalog has at least so many.
   void note_erasures(uint64_t count) { erasures_ = std::max(erasures_, count); }
+  // So if it has found no beat, no dispatcher has gone before it.
+  void note_that_nothing_is_trimmed() { guess_until_ = {}; }
   // Nobody takes a pool's places until all have said that they have none.
   void note_new_pools() { owes_beat_ = true; }
   // For one that comes and goes with its demand, and can't wait for that.
@@ -72,6 +76,8 @@ class Roster {
   void take_members(const std::optional<client::Record>& last);
   void take(const client::Record& record);
   void update_members(const Beat& beat, uint64_t seq);
+  Duration doubt() const;
+  void note_loss(const std::optional<Bids>& bids);
   void drop_silent(uint64_t since);
   void update_bids(Member& member, const Beat& beat);
   void update_pools(const Beat& beat, uint64_t seq);
@@ -102,7 +108,9 @@ class Roster {
   Time sent_at_{};       // and when that went out.
   Duration round_trip_{};
   Time sure_until_{};
-  Time calm_at_{};  // When an active one was last heard, or had no need to be.
+  Time calm_at_{};      // When an active one was last heard, or had no need to be.
+  Time doubt_until_{};  // As in a beat.
+  Time guess_until_{};  // The same, if it has found no beat, until another says that it has no doubt.
   Time look_at_{};
   Time check_at_{};
   Time hurry_at_{};
@@ -114,6 +122,7 @@ class Roster {
   size_t beats_under_way_ = 0;
   uint64_t newest_beat_ = 0;  // Of its own.
   uint64_t trimmed_beat_ = 0;
+  bool has_joined_ = false;
   bool leaving_ = false;
   bool has_listed_calls_ = false;
   bool was_dropped_ = false;

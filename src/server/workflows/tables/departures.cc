@@ -1,10 +1,15 @@
 #include "server/workflows/tables/departures.h"
 
+#include "common/base/json_view.h"
 #include "server/workflows/history/notes.h"
 
 namespace metalog::dispatcher {
 
 void Departures::take(const Table& table, const client::Record& note) {
+  if (note.id.starts_with(kGonePrefix) && wire::is_dispatchers(note.tag)) {
+    const std::string id = json::View::of(note.data)["id"].text();
+    if (table.find(id)) add(id, note.time_ms);
+  }
   if (!table.has_limit_waits()) return;
   const Phase phase = phase_after(note.id);
   if (phase != Phase::kWaiting && phase != Phase::kEnded) return;

@@ -1,6 +1,6 @@
-// The workflows of one partition that have lately stopped waiting at a limit. A step that one has dropped may
-// still use its place, even after the workflow has ended and left the table. So a search for a lost
-// dispatcher's calls needs them, and they are saved with the table.
+// The workflows of one partition that have lately stopped waiting at a limit, or were lost. A step that one
+// has dropped may still use its place, even after the workflow has ended and left the table. So a search for
+// a lost dispatcher's calls needs them, and they are saved with the table.
 #pragma once
 
 #include <deque>

@@ -8,7 +8,7 @@ still have had its effect, so every claim binds the code until the step has an o
 from collections.abc import Sequence
 
 from ._causes import summary_of
-from ._entries import CALL_PREFIX, STOP_STEPS, Claim, Entry
+from ._entries import CALL_PREFIX, PLACED_PREFIX, STOP_STEPS, Claim, Entry
 from ._recorder import Recorder
 from ._renewals import Renewals
 from ._timer import Timer, timer_fields
@@ -66,14 +66,29 @@ class Claims:
             fields["cancellable"] = bool(cancellable)
         if within:
             fields |= {"in_step": True, "within": within}
-        if has_place and (dispatch := self._recorder.dispatch) and dispatch.number is not None:
-            fields["place"] = dispatch.number
-            dispatch.placing_runs.add(self.run)
+        if has_place:
+            fields |= self._place()
         if is_stopping:
             fields["stopping"] = True
         if self._attempts or self.has_undo:
             fields |= timer_fields(self.timeout_ms())
         return self._put(fields)
+
+    def mark_place(self) -> bool:
+        """A call under the shared claim has none of its own to name its place. True once a record does."""
+        dispatch = self._recorder.dispatch
+        if not dispatch or dispatch.number is None or dispatch.is_placed:
+            return True
+        self._recorder.put(id := f"{PLACED_PREFIX}{dispatch.number}", {"run": self.run} | self._place())
+        self._recorder.tie_to_place(id)
+        return False
+
+    def _place(self) -> Content:
+        dispatch = self._recorder.dispatch
+        if not dispatch or dispatch.number is None:
+            return {}
+        dispatch.placing_runs.add(self.run)
+        return {"place": dispatch.number}
 
     async def close(self, error: Exception) -> None:
         if (own := self.own()) and not self._is_shared(own):
