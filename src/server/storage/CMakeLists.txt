@@ -6,4 +6,4 @@ endif()
 add_subdirectory(index)
 add_subdirectory(log)
 metalog_library(storage metalog_index metalog_log metalog_routing
-  FOLDERS catch_up custody erase holds links reads replica trim)
+  FOLDERS catch_up custody erase holds links pages reads replica trim)

@@ -14,6 +14,7 @@
 #include "server/storage/intake.h"
 #include "server/storage/keeper.h"
 #include "server/storage/log/recovery.h"
+#include "server/storage/pages/page_memory.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/trim/footprint.h"
@@ -71,12 +72,14 @@ class Storage final : public Actor, private Feed::Listener {
                .anchored = anchor.seen()},
               *this),
         live_(env, *log_, options.log.recent_bytes, options.live_bytes),
+        page_memory_(options.live_bytes, options.log.recent_bytes),
         held_disk_(env, options.log.capacity_bytes),
         context_{env,
                  feed_,
                  *log_,
                  *index_,
                  live_,
+                 page_memory_,
                  held_disk_,
                  options.id_grace_records,
                  options.chosen_ids_age,
@@ -220,6 +223,7 @@ class Storage final : public Actor, private Feed::Listener {
     health.gauge("storage_queued_batches", "Batches whose links wait for their turn.",
                  context_.link_line.size());
     live_.describe(health);
+    page_memory_.describe(health);
     held_disk_.describe(health);
     purger_.describe(health);
     log_->describe(health);
@@ -680,6 +684,7 @@ class Storage final : public Actor, private Feed::Listener {
   const std::unique_ptr<Index> index_;
   Feed feed_;
   LiveRecords live_;
+  PageMemory page_memory_;
   HeldDisk held_disk_;
   Context context_;
   Anchor anchor_;

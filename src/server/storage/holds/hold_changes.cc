@@ -70,9 +70,12 @@ void HoldChanges::settle_some(const Extent& end, const SeqRange* seq_range, SeqN
     if (change.record >= end.records) continue;  // No primary writes one without its record.
     const SeqNum seq = seq_range->seq_of(change.record);
     may_hold(change.entry.change) ? settle_hold(change, seq) : holds_.add_release(change.entry.tag, seq);
+    pages_.on_hold_change(change.entry, end.length);
   }
-  for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front())
+  for (; !commands_.empty() && commands_.front().offset < end.length; commands_.pop_front()) {
     settle_command(commands_.front(), through);
+    pages_.on_hold_change(commands_.front().entry, end.length);
+  }
 }
 
 // Readers see the records until the command's cut, so a trim that has overtaken it doesn't begin its window.

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "server/storage/holds/holds.h"
+#include "server/storage/pages/pages.h"
 #include "server/storage/replica/context.h"
 #include "server/storage/replica/entry.h"
 
@@ -13,8 +14,8 @@ namespace metalog::storage {
 
 class HoldChanges {
  public:
-  HoldChanges(const Context& context, ShardId shard, Holds& holds)
-      : context_(context), shard_(shard), holds_(holds) {}
+  HoldChanges(const Context& context, ShardId shard, Holds& holds, Pages& pages)
+      : context_(context), shard_(shard), holds_(holds), pages_(pages) {}
 
   // `at` is the log's extent before the entry. False if it is malformed.
   [[nodiscard]] bool add(const HoldEntry& entry, const Extent& at);
@@ -64,6 +65,7 @@ class HoldChanges {
   const Context& context_;
   const ShardId shard_;
   Holds& holds_;
+  Pages& pages_;
   boost::container::devector<Change> with_records_;
   boost::container::devector<Change> commands_;
   std::vector<HoldEntry> unsettled_dates_;

@@ -28,6 +28,15 @@ bool may_be_behind_forgetting(const wire::Fetch& fetch, const Trims& trims) {
 }  // namespace
 
 Lookup Answerer::answer(const wire::Fetch& fetch, Loads loads, wire::FetchReply& reply) {
+  lacks_records_ = false;
+  if (const std::optional<Lookup> lookup = history_.pages().answer(fetch, loads, *this, reply))
+    return *lookup;
+  const Lookup lookup = answer_from_log(fetch, loads, reply);
+  if (lookup == Lookup::kReady && reply.from_disk) history_.pages().adopt(fetch, reply);
+  return lookup;
+}
+
+Lookup Answerer::answer_from_log(const wire::Fetch& fetch, Loads loads, wire::FetchReply& reply) {
   loads_ = loads;
   lacks_records_ = false;
   context_.index.allow_loads(loads != Loads::kNone);

@@ -21,6 +21,8 @@ class Answerer {
 
   // Fills in a reply whose `through` is set. Its items stay until the next call.
   Lookup answer(const wire::Fetch& fetch, Loads loads, wire::FetchReply& reply);
+  // The same, without pages.
+  Lookup answer_from_log(const wire::Fetch& fetch, Loads loads, wire::FetchReply& reply);
   // Whether the last answer waits for more records than it was allowed to load.
   bool lacks_records() const { return lacks_records_; }
   // Gives the same answer for far less, if nothing about the tag's page is unusual: it is short and in

@@ -36,6 +36,7 @@ class TagHistory {
   Lookup find_held(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found);
 
   const Holds& holds() const { return replica_log_.holds(); }
+  Pages& pages() const { return replica_log_.pages(); }
   Lookup hold(const TagKey& tag, Hold& hold);
   // The same, but cheaper: it gives no hold for a tag that no trim has reached.
   Lookup hold_at_trim(const TagKey& tag, Hold& hold) {

@@ -25,6 +25,8 @@
 
 namespace metalog::storage {
 
+class PageMemory;
+
 struct Counters {
   uint64_t appended = 0;
   uint64_t logged_bytes = 0;
@@ -114,6 +116,7 @@ struct Context {
   Log& log;
   Index& index;
   LiveRecords& live;
+  PageMemory& page_memory;
   HeldDisk& held_disk;
   uint64_t id_grace_records = 0;  // These three are as in StorageOptions.
   Duration chosen_ids_age{};

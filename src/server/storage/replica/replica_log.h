@@ -8,6 +8,7 @@
 #include "server/storage/links/open_links.h"
 #include "server/storage/links/pending_linked.h"
 #include "server/storage/links/unlisted_outcomes.h"
+#include "server/storage/pages/pages.h"
 #include "server/storage/replica/chosen_ids.h"
 
 namespace metalog::storage {
@@ -64,6 +65,7 @@ class ReplicaLog {
   const HoldChanges& hold_changes() const { return hold_changes_; }
   ChosenIds& chosen_ids() { return chosen_ids_; }
   const ChosenIds& chosen_ids() const { return chosen_ids_; }
+  Pages& pages() const { return pages_; }  // A cache, which reads change.
   size_t pending_bytes() const { return pending_bytes_; }
 
   // By the metalog. If that has compacted the batch's epoch, it must lie below `vouched`, up to which its
@@ -147,7 +149,8 @@ class ReplicaLog {
   PendingLinked pending_linked_;
   UnlistedOutcomes outcomes_;
   Holds holds_;
-  HoldChanges hold_changes_{context_, shard_, holds_};
+  mutable Pages pages_{context_, *this};
+  HoldChanges hold_changes_{context_, shard_, holds_, pages_};
   ChosenIds chosen_ids_{context_, shard_};
 };
 
