@@ -29,7 +29,8 @@ struct Route {
   uint64_t token = 0;
   Timestamp sent;
   bool congested = false;  // Set by a loop on the way whose queue is too long because of this sender.
-  // Only release 0.5.0 sets it, to name a second relay. Echoing it lets its engines take that one for sound.
+  // A gateway that passes a fetch on names its asker here, for the way back. Release 0.5.0 names a second
+  // relay, and the echo lets its engines take that one for sound.
   Address partner{};
 };
 
@@ -144,6 +145,8 @@ struct Fetch {
   // have.
   std::optional<ShardScan> scan;
   TenantId tenant{};
+  // A follower that would have to read its disk passes it to the primary. From the third cluster version on.
+  bool may_pass = false;
 };
 
 enum class FetchStatus : uint8_t {

@@ -91,6 +91,8 @@ class Router {
       request.route = {env_.self, {}, token};
       return env_.now + env_.tuning.longest_timeout;
     }
+    // After a silence or a refusal the primary may be at fault, so the follower must answer by itself.
+    request.may_pass = passes_ && (tries.count == 0 || tries.answer != Tries::Answer::kNone);
     if (tries.count++ == 0) peers_.earn(tries.tenant = request.tenant);
     tries.shard = request.shard;
     tries.sent_at = env_.now;
@@ -191,6 +193,7 @@ class Router {
   MetaIndex members_index_;
   Rack rack_;
   Gateways gateways_;
+  bool passes_ = false;  // Gateways may pass fetches on.
   GatewayWatch watch_{env_};
   std::map<Address, Missed> missed_by_;
   std::vector<Address> avoided_;  // By `relay_`, or else by `watch_`.

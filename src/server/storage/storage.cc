@@ -203,6 +203,8 @@ class Storage final : public Actor, private Feed::Listener {
     health.counter("storage_refused_appends_total", "Appends refused for load or space.", counters.refused);
     health.counter("storage_passed_appends_total", "Appends passed on to primaries, as a gateway.",
                    gateway_.passed());
+    health.counter("storage_passed_fetches_total", "Fetches that primaries answered for it, as a gateway.",
+                   gateway_.passed_answers());
     health.counter("storage_deferred_requests_total", "Requests of a flood that waited for other tenants.",
                    intake_.deferred());
     health.counter("storage_fetches_total", "Fetches received.", counters.fetches);
@@ -347,8 +349,9 @@ class Storage final : public Actor, private Feed::Listener {
       if (append.primary != env_.self) return gateway_.pass_append(from, append);
       if (!intake_.defers(from, append)) on_request(from, append);
     });
-    if (role_of(from) == Role::kStorage)
-      message.for_each<wire::ShardAppendReply>([&](const auto& reply) { gateway_.pass_reply(reply); });
+    if (role_of(from) != Role::kStorage) return;
+    message.for_each<wire::ShardAppendReply>([&](const auto& reply) { gateway_.pass_reply(reply); });
+    message.for_each<wire::FetchReply>([&](const auto& reply) { gateway_.pass_reply(reply); });
   }
 
   void on_request(Address from, const wire::Fetch& fetch) { fetches_.add(from, fetch); }

@@ -109,5 +109,27 @@ TEST_F(Gateways, OneThatLacksTheShardIsPassedByForItsReads) {
   EXPECT_LT(cluster.world().now() - began, 50ms);
 }
 
+TEST_F(Gateways, AFollowerLeavesColdFetchesToThePrimaryUnlessThatIsSilent) {
+  const std::array tags{cluster.tag_on(0, "old"), cluster.tag_on(0, "older")};
+  std::vector<SeqNum> seqs;
+  for (const std::string& old : tags) {
+    seqs.push_back(append(old, "only"));
+    append_many(tag, 8, 32 * kKiB);
+  }
+  cluster.run_for(1s);
+  const Node& follower = *cluster.followers(0)[0];
+  Client& reader = engine(engine_behind(follower));
+  const auto reads_of = [](const Node& node) { return node.host().metric("log_disk_reads_total"); };
+  const double before = reads_of(follower);
+  EXPECT_THAT(reader.read(tags[0]).seqs(), ElementsAre(seqs[0]));
+  EXPECT_EQ(follower.host().metric("storage_passed_fetches_total"), 1);
+  EXPECT_EQ(reads_of(follower), before);
+
+  const Address primary = shard(0).primary;
+  cluster.drop({.types = {wire::Fetch::kType}, .to = cluster.primary(0).loops});
+  EXPECT_THAT(reader.read(tags[1]).seqs(), ElementsAre(seqs[1]));
+  EXPECT_EQ(shard(0).primary, primary);
+}
+
 }  // namespace
 }  // namespace metalog::sim
