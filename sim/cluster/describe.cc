@@ -110,7 +110,7 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_one_of<Append, Appended, Read, Scan, Page, Trim, Admin, Done, Error>(message) ||
       printer.print_as_bundle_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
       printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers, Forward>(message) ||
-      printer.print_as_one_of<PullErased, PulledErased, ReadyToForget>(message) ||
+      printer.print_as_one_of<PullErased, PulledErased, ReadyToForget, Warmth>(message) ||
       printer.print_as_one_of<AskErasureCount, TellErasureCount>(message) ||
       printer.print_as_one_of<AddLink, LinkAdded, AskOutcome, TellOutcome, AskEnded, TellEnded>(message) ||
       printer.print_as_one_of<Verify, Verified, AskReading, TellReading, PauseStream>(message) ||

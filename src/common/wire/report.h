@@ -98,6 +98,20 @@ struct Room {
   std::vector<ShardBytes> shards;  // Estimates for its replicas, by rising shard.
 };
 
+struct ShardPages {
+  ShardId shard = 0;
+  uint64_t count = 0;       // Of its tag pages that are up to date.
+  bool is_copying = false;  // It is getting on with its first copy of the primary's.
+};
+
+// Sent every kWarmthInterval, from the third cluster version on, unless the loop has had no pages for long.
+struct Warmth {
+  static constexpr uint8_t kType = 160;
+  Address loop{};
+  BootId boot{};
+  std::vector<ShardPages> shards;  // Those that have any, or are copying.
+};
+
 // The loop's primaries know of the coming forgetting, and have no pending condition that it would make false.
 // It is sent with each report of all shards, for as long as the forgetting is coming.
 struct ReadyToForget {
@@ -109,6 +123,7 @@ struct ReadyToForget {
   std::vector<ShardId> except;
 };
 
+inline constexpr Duration kWarmthInterval = 500ms;
 inline constexpr Duration kRoomInterval = 200ms;
 inline constexpr Duration kReportInterval = 40ms;
 inline constexpr Duration kBusyReportInterval = 10ms;

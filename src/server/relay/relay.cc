@@ -30,6 +30,7 @@ class Relay final : public Actor, Feed::Listener {
         if (role_of(from) == Role::kStorage) reporters_.insert(from);
         [[fallthrough]];
       case wire::Room::kType:
+      case wire::Warmth::kType:
       case wire::Carried::kType:
       case wire::ReadyToForget::kType:
       case wire::HintsUp::kType:

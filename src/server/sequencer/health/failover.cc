@@ -242,6 +242,7 @@ std::optional<entry::Boot> Failover::remedy(ShardId shard, Fault fault) {
       // One that was behind a moment ago would otherwise get not just the surplus, but all.
       const bool fit =
           !unfit(shard, replica) && complaints(replica) <= complaints(state.primary) &&
+          !progress_.is_cold(shard, replica) &&
           (fault != Fault::kSlow || progress_.delays().count_quicker(state.primary, {&replica, 1}) > 0);
       return load_of(replica).loop + weight_of(shard) >= load_of(state.primary).loop || !fit;
     });
@@ -300,7 +301,7 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
     // Among those on probation, the one that failed longest ago.
     const Time probation = on_probation(replica) ? probations_.at(replica).until : Time{};
     return std::tuple(unfit(shard, replica), complaints(replica), !keeps_up(shard, replica), probation,
-                      load.loop, load.node);
+                      progress_.is_cold(shard, replica), load.loop, load.node);
   };
   std::optional<entry::Boot> best;
   for (const Address replica : among) {
@@ -399,7 +400,7 @@ bool Failover::keeps_up(ShardId shard, Address replica) const {
 // From a primary that still works.
 bool Failover::may_take_over(ShardId shard, Address replica) const {
   return !unfit(shard, replica) && complaints(replica) <= complaints(tip_.shard(shard).primary) &&
-         keeps_up(shard, replica);
+         keeps_up(shard, replica) && !progress_.is_cold(shard, replica);
 }
 
 // Complaints about a loop that was away a moment ago may be about that absence.

@@ -24,6 +24,8 @@ constexpr Duration kWarmUp = 5s;
 // Any cluster that gets fewer has capacity to spare.
 constexpr uint64_t kBusyRecordsPerMs = 10;
 constexpr size_t kMaxCommits = 2000;
+// So few are soon made again.
+constexpr uint64_t kFewPages = 100;
 // Once their reports' lists have this size, further shards wait for the next cut.
 constexpr size_t kEnoughLinkedBytes = 256 * kKiB;
 
@@ -87,6 +89,34 @@ void Progress::on_report(const wire::Report& report, Address relay) {
     wire::ClosedLinks& known = shards_[closed.shard].closed;
     known = {closed.shard, std::max(known.through, closed.through), known.unlisted || closed.unlisted};
   }
+}
+
+void Progress::on_warmth(wire::Warmth warmth) {
+  const auto found = loops_.find(warmth.loop);
+  if (found != loops_.end() && found->second.boot == warmth.boot)
+    found->second.pages = std::move(warmth.shards);
+}
+
+wire::ShardPages Progress::pages(ShardId shard, Address replica) const {
+  const std::vector<wire::ShardPages>& all = loop(replica).pages;
+  const auto found = std::ranges::find(all, shard, &wire::ShardPages::shard);
+  return found == all.end() || !live(replica) ? wire::ShardPages() : *found;
+}
+
+bool Progress::is_cold(ShardId shard, Address replica) const {
+  const uint64_t enough = std::max(2 * pages(shard, replica).count, kFewPages);
+  return std::ranges::any_of(tip_.shard(shard).replicas,
+                             [&](Address other) { return pages(shard, other).count > enough; });
+}
+
+bool Progress::is_handing_pages_on(ShardId shard, Address replica) const {
+  bool is_copied = false;
+  for (const Address other : tip_.shard(shard).replicas) {
+    if (other == replica) continue;
+    if (!is_cold(shard, other)) return false;
+    is_copied |= pages(shard, other).is_copying;
+  }
+  return is_copied;
 }
 
 void Progress::on_room(wire::Room room) {

@@ -38,6 +38,7 @@ struct LoopProgress {
   std::vector<wire::KeptBytes> kept;
   MetaIndex kept_as_of;
   std::optional<wire::Room> room;
+  std::vector<wire::ShardPages> pages;
   Time frees_room_until{};          // It deletes the segments of a replica that has left it, a few at a time.
   uint64_t least_stored_bytes = 0;  // Since that replica left.
 };
@@ -52,6 +53,12 @@ class Progress {
   // The report is from the boot that `tip` names. `relay` is zero if it came directly.
   void on_report(const wire::Report& report, Address relay);
   void on_room(wire::Room room);
+  void on_warmth(wire::Warmth warmth);
+  // Whether another replica has far more of the shard's tag pages. As a primary, this one would read its disk
+  // several times as often.
+  bool is_cold(ShardId shard, Address replica) const;
+  // Whether it alone has those, and another is still copying them.
+  bool is_handing_pages_on(ShardId shard, Address replica) const;
   // Whether some loop may be about to have more room, since a replica has just left it.
   bool is_freeing_room() const;
   void note_restart(Address loop);
@@ -125,6 +132,7 @@ class Progress {
   bool serves(ShardId shard) const;
 
  private:
+  wire::ShardPages pages(ShardId shard, Address replica) const;
   struct Replica {
     Address address{};
     BootId boot{};

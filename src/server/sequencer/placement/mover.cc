@@ -367,6 +367,7 @@ std::optional<entry::ShardChange> Mover::removal(ShardId shard, const Failover& 
       progress_.count(shard, &Grade::is_writable) <= wanted_count(shard))
     return std::nullopt;
   if (!readings.require(shard, without(healthy, victim))) return std::nullopt;
+  if (progress_.is_handing_pages_on(shard, victim)) return std::nullopt;
   std::optional<entry::ShardChange> change = removal_of(shard, victim, failover);
   if (!change) outrunning_.push_back({shard, victim});
   return change;
