@@ -49,10 +49,9 @@ TEST(IndexCost, NewTagsAndNewIdsRarelyReadTheDisk) {
     for (uint64_t i = 0; i < 10'000; ++i)
       EXPECT_THAT(rig.find(tag_number(1'000'000 + i), kLatest), IsEmpty());
     EXPECT_LT(std::exchange(rig.waits, 0), 100);
-    if (tag_of == own_tag) continue;
     for (uint64_t i = 1; i < 10'000; ++i)
       EXPECT_THAT(rig.find_id(tag_number(tag_of(i * 20)), id_of(i) + 1), IsEmpty());
-    EXPECT_LT(rig.waits, 100);
+    EXPECT_LT(rig.waits, tag_of == own_tag ? 800 : 100);
   }
 }
 
@@ -71,7 +70,8 @@ TEST(IndexCost, MemoryAndDiskForEachPostingAreBounded) {
     IndexRig rig(kOptions);
     rig.fill(300'000, tag_of);
     const double postings = rig.metric("index_postings");
-    EXPECT_LT(rig.metric("index_filter_bytes") / postings, 2.5);
+    // Three replicas must stay within 10 bytes.
+    EXPECT_LT(rig.metric("index_filter_bytes") / postings, tag_of == own_tag ? 3.2 : 2.5);
     EXPECT_LT(rig.metric("index_disk_bytes") / postings, tag_of == own_tag ? 36 : 22);
   }
 }
