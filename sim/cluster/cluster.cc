@@ -94,6 +94,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                   .log = options_.log,
                                   .index = options_.index,
                                   .live_bytes = options_.live_bytes,
+                                  .pages = options_.pages,
                                   .id_grace_records = options_.id_grace_records,
                                   .chosen_ids_age = options_.chosen_ids_age,
                                   .turn_requests = options_.turn_requests,

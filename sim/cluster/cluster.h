@@ -41,6 +41,7 @@ struct ClusterOptions {
   uint64_t id_grace_records = 1000;
   size_t turn_requests = StorageOptions().turn_requests;
   size_t live_bytes = 0;  // So that stories about the disk reach it.
+  storage::PageOptions pages{.stripe_bytes = 32 * kKiB};
   size_t engine_memory_bytes = 16 * kMiB;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
   Tuning tuning;

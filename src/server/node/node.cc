@@ -56,6 +56,8 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
       options.has_tenants = !config.secret_file.empty();
       // The rest is for connections, the index and held files.
       options.log.open_segments = raise_file_limit() / 4 / node.loops;
+      options.pages.most_files = std::min(options.pages.most_files, options.log.open_segments);
+      options.pages.disk_bytes = std::make_shared<std::atomic<uint64_t>>();
       options.has_replaced_data = [&has_replaced_data] { return has_replaced_data.load(); };
       return [options](Env& env) { return make_storage(env, options); };
     }

@@ -1,5 +1,6 @@
 #include "server/storage/checkpointer.h"
 
+#include "server/storage/pages/page_store.h"
 #include "server/storage/trim/spare_room.h"
 
 namespace metalog::storage {
@@ -57,12 +58,14 @@ void Checkpointer::poll() {
     frozen_time_ = context_.env.now;
     frozen_index_ = context_.state().index();
     anchor_.hurry();
+    context_.page_store.note_checkpoint();
     awaits_disk_ = true;
   }
   // Other replicas may have made a record durable, and so ordered, before this one did. And a boot believes
   // the checkpoint, so the anchor must first keep it from following a metalog that was restored to an earlier
   // point.
-  if (awaits_disk_ && context_.log.durable_position() >= frozen_at_ && anchor_.covers(frozen_index_)) {
+  if (awaits_disk_ && context_.log.durable_position() >= frozen_at_ && anchor_.covers(frozen_index_) &&
+      !context_.page_store.delays_checkpoint()) {
     awaits_disk_ = false;
     context_.index.persist();
   }

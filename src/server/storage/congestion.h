@@ -2,6 +2,7 @@
 // leave no trace in a log, so the sequencers can't see the second by themselves.
 #pragma once
 
+#include "server/storage/pages/page_store.h"
 #include "server/storage/replica/context.h"
 
 namespace metalog::storage {
@@ -21,6 +22,7 @@ class Congestion {
     reads_hang = log_reads_.stuck(log.pending_reads(), now);
     reads_hang |= index_reads_.stuck(context_.index.pending_reads(), now);
     reads_hang |= held_reads_.stuck(context_.held_disk.pending_reads(), now);
+    reads_hang |= page_reads_.stuck(context_.page_store.pending_reads(), now);
   }
   // The disk has long had writes and finished none, or has long left its oldest read unfinished.
   bool stuck() const { return stuck_ || context_.reads_hang; }
@@ -46,6 +48,7 @@ class Congestion {
   Watch log_reads_;
   Watch index_reads_;
   Watch held_reads_;
+  Watch page_reads_;
   bool stuck_ = false;
 };
 

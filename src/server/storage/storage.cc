@@ -15,6 +15,7 @@
 #include "server/storage/keeper.h"
 #include "server/storage/log/recovery.h"
 #include "server/storage/pages/page_memory.h"
+#include "server/storage/pages/page_store.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/trim/footprint.h"
@@ -74,6 +75,11 @@ class Storage final : public Actor, private Feed::Listener {
         live_(env, *log_, options.log.recent_bytes, options.live_bytes),
         page_memory_(options.live_bytes, options.log.recent_bytes),
         held_disk_(env, options.log.capacity_bytes),
+        page_store_(env, options.pages, options.log.capacity_bytes, *log_, held_disk_,
+                    [this](ShardId shard) {
+                      return find(shard) != nullptr ? std::optional(find(shard)->page_position())
+                                                    : std::nullopt;
+                    }),
         context_{env,
                  feed_,
                  *log_,
@@ -81,6 +87,7 @@ class Storage final : public Actor, private Feed::Listener {
                  live_,
                  page_memory_,
                  held_disk_,
+                 page_store_,
                  options.id_grace_records,
                  options.chosen_ids_age,
                  options.checks_short_paths},
@@ -154,6 +161,7 @@ class Storage final : public Actor, private Feed::Listener {
       if (!withheld_) purger_.poll(given_up_.any());
       // The first checkpoint removes the files of an index that couldn't be opened.
       if (!withheld_ || !index_->checkpoint_state().empty()) checkpointer_.poll();
+      context_.wake_at(page_store_.poll());
       if (std::exchange(context_.awaits_anchor, false)) anchor_.hurry();
       const bool knows_its_end = !log_->is_read_only() && log_->is_hardened();
       context_.wake_at(anchor_.poll(feed_.state(), knows_its_end ? log_->synced() : anchor_.synced_log()));
@@ -226,6 +234,7 @@ class Storage final : public Actor, private Feed::Listener {
                  context_.link_line.size());
     live_.describe(health);
     page_memory_.describe(health);
+    page_store_.describe(health);
     held_disk_.describe(health);
     purger_.describe(health);
     log_->describe(health);
@@ -481,6 +490,8 @@ class Storage final : public Actor, private Feed::Listener {
     CHECK(!registered_ && hosted_.empty());
     registered_ = true;
     leftovers_.reset();
+    page_store_.take_over(state, context_.purged);
+    if (purger_.has_missed_erasures()) page_store_.discard_all();
     for (const ShardId shard : unplaced_on_disk()) discard_unless_placed(shard);
     std::vector<SavedReplica> saved = checkpointer_.saved();
     for (const UnfitShard& unfit : unfit_on_disk()) {
@@ -547,6 +558,7 @@ class Storage final : public Actor, private Feed::Listener {
   void discard(ShardId shard) {
     CHECK(registered_);  // Only then is the State newer than all that the disk has seen.
     drop_from_index(*index_, shard);
+    page_store_.discard(shard);
     log_->reset(shard, {});
     log_->drop_remnant(shard);
     context_.request_checkpoint();
@@ -689,6 +701,7 @@ class Storage final : public Actor, private Feed::Listener {
   LiveRecords live_;
   PageMemory page_memory_;
   HeldDisk held_disk_;
+  PageStore page_store_;
   Context context_;
   Anchor anchor_;
   Witness witness_{env_};

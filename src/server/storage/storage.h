@@ -9,6 +9,7 @@
 #include "common/actor/env.h"
 #include "server/storage/index/index.h"
 #include "server/storage/log/log.h"
+#include "server/storage/pages/page_types.h"
 
 namespace metalog {
 
@@ -17,6 +18,7 @@ struct StorageOptions {
   LogOptions log;
   IndexOptions index;
   size_t live_bytes = 128 * kMiB;  // For older records of tags that are still in use.
+  storage::PageOptions pages{};
   // Held records are copied forward only once the log has grown by at least this much since their trim, or
   // has been idle briefly.
   uint64_t id_grace_records = 20'000;

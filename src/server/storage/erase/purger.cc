@@ -6,6 +6,7 @@
 #include "common/base/hash.h"
 #include "server/storage/erase/erased_tags.h"
 #include "server/storage/index/upkeep/job.h"
+#include "server/storage/pages/page_store.h"
 #include "server/storage/replica/saved_replica.h"
 #include "server/storage/trouble.h"
 
@@ -58,13 +59,14 @@ void Purger::poll(bool has_unswept) {
   if (stage_ == Stage::kIdle && context_.purged > ordered) {
     context_.purged = goal_ = 0;
     context_.log.set_purge_mark(0);
+    context_.page_store.discard_all();
     save();
   }
   if (stage_ == Stage::kIdle && context_.purged < ordered) begin();
   // Neither the zeros nor the count may meet a metalog that was restored to a point before their erasures.
   if (stage_ == Stage::kAnchoring && anchor_.covers(goal_index_)) start_purging();
-  if (stage_ == Stage::kPurging && held_files_are_purged() && !context_.log.is_sweeping() && !has_unswept &&
-      context_.checkpoints_done >= checkpoint_) {
+  if (stage_ == Stage::kPurging && held_files_are_purged() && !context_.log.is_sweeping() &&
+      !context_.page_store.is_sweeping() && !has_unswept && context_.checkpoints_done >= checkpoint_) {
     mark();
   }
   if (stage_ == Stage::kMarking && context_.log.is_purge_mark_durable() &&
@@ -98,6 +100,10 @@ void Purger::start_purging() {
     targets.push_back(
         {sweep_key(erasure.tag), hash64(encoded(erasure), targets.empty() ? 0 : targets.back().id)});
   }
+  std::vector<uint64_t> keys(targets.size());
+  std::ranges::transform(targets, keys.begin(), &Log::Target::key);
+  if (context_.purged < erasures_->compacted()) context_.page_store.discard_all();
+  context_.page_store.start_sweep(std::move(keys), goal_);
   context_.log.start_sweep(
       [erasures = std::move(erasures_), hasher = context_.hasher()](
           const Batch& batch, std::string& redacted) { return Redactor(*erasures, hasher)(batch, redacted); },

@@ -75,6 +75,8 @@ class HeldDisk {
   uint64_t live_bytes() const;
   // As of a moment ago. Very large until something is held.
   uint64_t free_bytes() const { return free_bytes_; }
+  // As Log::count_as_free, for `is_crowded`.
+  void count_as_free(uint64_t size_bytes) { cached_bytes_ = size_bytes; }
   // Whether held records, copied or not, take half of the room that they share with the log.
   bool is_crowded(uint64_t log_bytes) const;
 
@@ -115,6 +117,7 @@ class HeldDisk {
   uint64_t loads_finished_ = 0;
   Time drop_at_{};
   uint64_t free_bytes_ = kUnmeasured;
+  uint64_t cached_bytes_ = 0;
   Time measure_at_{};
   uint64_t written_bytes_ = 0;
 };

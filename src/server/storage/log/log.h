@@ -204,6 +204,8 @@ class Log {
   // The same, or its last room is kept from some tenant. Whatever can make room should do so now.
   virtual bool full() const = 0;
   virtual void count_as_full(bool counts) = 0;
+  // A cache takes so much of the disk, and gives way in time. So it counts toward `room_bytes`.
+  virtual void count_as_free(uint64_t size_bytes) = 0;
   // How much room that is, unless another program takes it.
   virtual uint64_t reserve_bytes() const = 0;
   virtual uint64_t stored_bytes() const = 0;

@@ -45,7 +45,7 @@ uint64_t DiskSpace::reserve_bytes() const {
 }
 
 uint64_t DiskSpace::room_bytes() const {
-  const uint64_t all = free_bytes() + shared_.catalog.size_bytes();
+  const uint64_t all = free_bytes() + cached_bytes_ + shared_.catalog.size_bytes();
   const uint64_t room = all - std::min(all, reserve_bytes());
   return shared_.options.capacity_bytes == 0 ? room : std::min(room, shared_.options.capacity_bytes);
 }

@@ -26,6 +26,7 @@
 namespace metalog::storage {
 
 class PageMemory;
+class PageStore;
 
 struct Counters {
   uint64_t appended = 0;
@@ -118,6 +119,7 @@ struct Context {
   LiveRecords& live;
   PageMemory& page_memory;
   HeldDisk& held_disk;
+  PageStore& page_store;
   uint64_t id_grace_records = 0;  // These three are as in StorageOptions.
   Duration chosen_ids_age{};
   bool checks_short_paths = false;

@@ -7,6 +7,7 @@
 #include "common/wire/reading.h"
 #include "server/ordering/copies.h"
 #include "server/storage/catch_up/marker_copy.h"
+#include "server/storage/pages/page_types.h"
 #include "server/storage/replica/context.h"
 #include "server/storage/replica/messages.h"
 #include "server/storage/replica/saved_replica.h"
@@ -52,6 +53,7 @@ class Replica {
   bool delays_forgetting() const;
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
+  PagePosition page_position() const;
   // False once it has the held records below the trim point, or has found no room for a peer's.
   bool may_need_orphans() const;
   size_t kept_outcomes() const;

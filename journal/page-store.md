@@ -1,0 +1,37 @@
+# The store of tag pages
+
+[Tag pages](tag-pages.md) need files, and a table from each tag to its page, which survive a restart, lose erased data, and give way on a full disk. This says where the store departs from that design, and why. The choices were made by reasoning, unless a figure says otherwise.
+
+## An address proves its piece
+The design salted each file, and had the checkpoint name the files with their salts and lengths. Every way in which a file can be stale then needed its rule: a number that is used again after a crash, an old copy that is put back, and a replica whose files have diverged from its primary's.
+
+An address now has 32 bits of its piece's checksum. So whatever lies there, a read gives that content or nothing. No list of files is kept, and a boot takes whichever files it finds. It costs four bytes for each slot and chunk.
+
+## The table doesn't depend on a checkpoint
+The design believed only the table that the index's checkpoint names. After a restart, every tag that was used in the last 512 MB of log would be behind, which is a fifth of the deep job's. Pages that the cleaner had moved since would be lost.
+
+But a slot states a fact about the shard's ordered log, and no replica's disk can change that. So the table's journal is committed each second, with how far each replica had settled. A boot loads all of it, and hides the table until the replica has settled that far again.
+
+| a boot finds | it does |
+| --- | --- |
+| The checkpoint is further than the journal. | It discards that shard's pages. To make this rare, a checkpoint waits up to a second for a commit. |
+| A bad or missing block. | It forgets what came before. Each record gives a slot's whole state, so any unbroken end of the journal gives only true slots. |
+| The metalog lacks the entry at which the journal was committed. | It discards all pages. |
+
+A commit waits for the pieces that it names. So after a power cut a tag has its page of a second ago, and not a slot that leads nowhere. The checkpoint's format didn't change.
+
+## Stripes end in a Bloom filter
+A sorted list of hashes would end a stripe early once its block was full. With heads of one small record, that wastes nine tenths of the stripe (computed). A filter is never full, and a false match only costs a read of the stripe.
+
+The design also ended the open stripes at each purge. Under steady erasures that would fill the disk with empty stripes. A stripe with no sound filter is now simply read and searched, which also covers a torn one.
+
+A purge zeroes every piece that has a record of an erased tag, even a later record. That spares it any knowledge of records.
+
+## How it meets the rest
+| | rule |
+| --- | --- |
+| erasures | A file's name says how many erasures it has been swept for. A boot deletes one that is older than the loop's count. A file that can't be swept is deleted. |
+| trims, holds, forgettings, late attempts | The store knows nothing of them. It is told which tags a settled entry has touched. |
+| restores | A restored folder has no pages, and a journal of another history is discarded. |
+| upgrades | Nothing is written before cluster version 3. |
+| quotas and room | Pages count toward no tenant. They take at most twice the loop's log and held files, and half of the room that would be free without them. So they are gone before the log counts as full. The oldest file goes first. |
