@@ -18,14 +18,20 @@ struct Arguments {
   std::vector<std::string> labels;
   std::string body;
   bool json = false;
+  bool force = false;
 };
 
 using Columns = std::vector<std::string> (*)(const json::View& row);
 
 std::vector<std::string> of_function(const json::View& function) {
-  return {function["prefix"].text() + '*', function["url"].text(),
-          text(function["concurrency"].spelling(), " at once"),
-          text(function["call_timeout"].spelling(), " s"), function["state"].text()};
+  std::vector<std::string> columns{function["prefix"].text() + '*', function["url"].text(),
+                                   text(function["concurrency"].spelling(), " at once"),
+                                   text(function["call_timeout"].spelling(), " s"), function["state"].text()};
+  if (const std::string version = function["version"].text(); !version.empty())
+    columns.push_back("version " + version);
+  if (function["share"].number()) columns.push_back(text(function["share"].count(), "% of new"));
+  if (function["workflows"].number()) columns.push_back(text(function["workflows"].count(), " unfinished"));
+  return columns;
 }
 
 std::vector<std::string> of_limit(const json::View& limit) {
@@ -75,6 +81,7 @@ class Group {
     std::string target = text("/v1/", name_, action, '?');
     for (const auto& [name, value] : arguments_->parameters) target += parameter(name, value);
     for (const std::string& label : arguments_->labels) target += parameter("label", label);
+    if (arguments_->force) target += parameter("force", "true");
     for (std::string cursor;;) {
       const auto answer = client.api({.method = method,
                                       .target = target + parameter("cursor", cursor),
@@ -119,8 +126,17 @@ void add_functions(CLI::App& app) {
   group.add_parameter("URL", "Its handler's");
   group.add_parameter("--concurrency", "Calls at once. Default: dispatcher.concurrency");
   group.add_parameter("--call-timeout", "In seconds. Default: dispatcher.timeout");
-  group.add("remove", "Remove a registered function. Its workflows wait for another", "DELETE");
+  group.add_parameter("--version", "Names this code. Each workflow stays with the version that begins it");
+  group.add_parameter("--share",
+                      "The percentage of new workflows that it gets. Default for a new version: 100");
+  group.add("share", "Set the percentage of new workflows that a version gets", "PUT");
   group.add_parameter("PREFIX", kPrefixHelp);
+  group.add_parameter("VERSION", "`none` is the function that has none");
+  group.add_parameter("SHARE", "From 0 to 100");
+  group.add("remove", "Remove a registered function. Its workflows wait for another", "DELETE")
+      .add_flag("--force", group.arguments().force, "Even if the version has unfinished workflows");
+  group.add_parameter("PREFIX", kPrefixHelp);
+  group.add_parameter("--version", "Remove this version");
   group.add("resume", "Call the functions again after a restore", "POST", "/resume");
 }
 

@@ -1,4 +1,4 @@
-// `metalog workflows`: start, signal, cancel, retry, restart, list and show.
+// `metalog workflows`: start, signal, cancel, retry, move, restart, list and show.
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -20,7 +20,9 @@ using dispatcher::Cancel;
 
 // What any of these commands may be given.
 struct Arguments {
-  bool has_filter() const { return !prefix.empty() || !state.empty() || !labels.empty() || idle_seconds > 0; }
+  bool has_filter() const {
+    return !prefix.empty() || !state.empty() || !labels.empty() || idle_seconds > 0 || !version.empty();
+  }
 
   Target target;
   std::string id;
@@ -36,6 +38,8 @@ struct Arguments {
   std::string new_id;
   std::string prefix;
   std::string state;
+  std::string version;
+  std::string to;
   uint64_t idle_seconds = 0;
   uint64_t limit = UINT64_MAX;
   bool is_long = false;
@@ -118,16 +122,18 @@ Status signal(const Arguments& arguments, Connection& connection) {
 
 // Prints each page as it comes, and gives the number of rows. `target` has its question mark.
 Result<uint64_t> print_pages(const Arguments& arguments, Connection& connection, Bytes method,
-                             std::string target) {
+                             std::string target, Bytes body = "") {
   constexpr uint64_t kPageRows = 500;
-  target += parameter("prefix", arguments.prefix) + parameter("state", arguments.state);
+  target += parameter("prefix", arguments.prefix) + parameter("state", arguments.state) +
+            parameter("version", arguments.version);
   for (const std::string& label : arguments.labels) target += parameter("label", label);
   if (arguments.idle_seconds > 0) target += text("&idle_for=", arguments.idle_seconds);
   uint64_t rows = 0;
   for (std::string cursor;;) {
-    const auto answer =
-        connection.api({method, text(target, "&limit=", std::min(kPageRows, arguments.limit - rows),
-                                     parameter("cursor", cursor))});
+    const auto answer = connection.api(
+        {method,
+         text(target, "&limit=", std::min(kPageRows, arguments.limit - rows), parameter("cursor", cursor)),
+         body});
     if (!answer) return failure_of(answer.error());
     const auto page = json::View::of(answer->body);
     std::string out;
@@ -141,18 +147,34 @@ Result<uint64_t> print_pages(const Arguments& arguments, Connection& connection,
   }
 }
 
-Status act_on_all(const Arguments& arguments, Connection& connection, const std::string& target, Bytes verb) {
-  if (!arguments.id.empty() || !arguments.has_filter())
-    return Failure{
-        "give either an ID, or any of --prefix, --state, --label and --idle-for, which --dry-run needs"};
+// The body may list the only IDs that it is for.
+Status act_on_matches(const Arguments& arguments, Connection& connection, const std::string& target,
+                      Bytes verb, Bytes body = "") {
   const auto tail = connection.api({"GET", "/v1/tail"});
   if (!tail) return failure_of(tail.error());
   const Result<uint64_t> count = print_pages(arguments, connection, "POST",
                                              text(target, "&upto=", json::View::of(tail->body)["seq"].count(),
-                                                  "&dry_run=", std::boolalpha, arguments.dry_run));
+                                                  "&dry_run=", std::boolalpha, arguments.dry_run),
+                                             body);
   if (!count) return count.failure();
   std::cerr << *count << (arguments.dry_run ? " would be " : " ") << verb << '\n';
   return {};
+}
+
+Status act_on_all(const Arguments& arguments, Connection& connection, const std::string& target, Bytes verb) {
+  if (!arguments.id.empty() || !arguments.has_filter())
+    return Failure{
+        "give either an ID, or any of --prefix, --state, --label and --idle-for, which --dry-run needs"};
+  return act_on_matches(arguments, connection, target, verb);
+}
+
+Status move(const Arguments& given, Connection& connection) {
+  if (given.id.empty() && !given.has_filter())
+    return Failure{"this would move every workflow: give a prefix, --id or a filter"};
+  Arguments arguments = given;
+  if (arguments.prefix.empty()) arguments.prefix = arguments.id;
+  return act_on_matches(arguments, connection, "/v1/workflows/move-all?" + parameter("to", arguments.to),
+                        "moved", arguments.id.empty() ? "" : text('[', json::quoted(arguments.id), ']'));
 }
 
 bool names_one(const Arguments& arguments) {
@@ -209,8 +231,9 @@ Status list_rows(const Arguments& arguments, Connection& connection) {
 // A short list reads the tables itself, and no history. It also has the workflows that no table has.
 Status list(const Arguments& arguments, Connection& connection) {
   const dispatcher::Query query{.state = arguments.state};
-  if (arguments.is_long || !arguments.labels.empty() || arguments.idle_seconds > 0 ||
-      arguments.limit != UINT64_MAX || query.wants_ended() || query.wants_halted())
+  if (arguments.is_long || !arguments.version.empty() || !arguments.labels.empty() ||
+      arguments.idle_seconds > 0 || arguments.limit != UINT64_MAX || query.wants_ended() ||
+      query.wants_halted())
     return list_rows(arguments, connection);
   const auto reply = connection.await<std::string>([](auto& log, auto done) { log.partitions(done); });
   if (!reply) return failure_of(reply.error());
@@ -247,9 +270,13 @@ Status show(const Arguments& arguments, client::Client& client) {
   return report ? print(*report) : report.failure();
 }
 
-void add_filters(CLI::App& command, Arguments& arguments, bool only_lists) {
+void add_filters(CLI::App& command, Arguments& arguments, bool only_lists, bool moves) {
   command
-      .add_option(only_lists ? "PREFIX,--prefix" : "--prefix", arguments.prefix,
+      .add_option(moves ? "--from" : "--version", arguments.version,
+                  "All with this version, which may be `none`")
+      ->check(not_empty());
+  command
+      .add_option(only_lists || moves ? "PREFIX,--prefix" : "--prefix", arguments.prefix,
                   "All whose ID begins with this")
       ->check(only_lists ? CLI::Validator() : not_empty());
   std::vector<std::string> states(dispatcher::kListedStates.begin(), dispatcher::kListedStates.end());
@@ -272,27 +299,27 @@ void add_filters(CLI::App& command, Arguments& arguments, bool only_lists) {
 
 void add_workflow_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& group =
-      *app.add_subcommand("workflows", "Start, signal, list, show, retry, restart and cancel workflows");
+  CLI::App& group = *app.add_subcommand(
+      "workflows", "Start, signal, list, show, retry, move, restart and cancel workflows");
   group.require_subcommand(1);
   const auto add = [&](const char* name, const char* description,
                        Status (*action)(const Arguments&, Connection&)) {
     CLI::App* command = group.add_subcommand(name, description);
     arguments->target.add_options(*command);
     command->add_flag("--json", arguments->json, "Print JSON");
-    const bool takes_filters = action == list || action == retry || action == cancel;
-    if (action != list)
+    const bool takes_filters = action == list || action == retry || action == cancel || action == move;
+    if (action != list && action != move)
       command->add_option("ID", arguments->id, "The workflow's")
           ->required(!takes_filters)
           ->check(not_empty());
-    if (takes_filters) add_filters(*command, *arguments, action == list);
+    if (takes_filters) add_filters(*command, *arguments, action == list, action == move);
     on_run(*command, [arguments, action]() -> Status {
       if (action == nullptr)
         return arguments->target.with_client(
             [&](client::Client& client) { return show(*arguments, client); });
       const Result<client::Options> options = arguments->target.options();
       if (!options) return options.failure();
-      Connection connection(*options, action != list && names_one(*arguments));
+      Connection connection(*options, action != list && action != move && names_one(*arguments));
       return action(*arguments, connection);
     });
     return command;
@@ -324,6 +351,10 @@ void add_workflow_commands(CLI::App& app) {
   command = add("retry", "Have a workflow's function called now, whatever its backoff", retry);
   command->add_flag("--abandon-claims", arguments->abandon_claims,
                     "Let it go on without the steps at which it halts");
+
+  command = add("move", "Have another version of their function serve unfinished workflows", move);
+  command->add_option("--to", arguments->to, "That version")->required()->check(not_empty());
+  command->add_option("--id", arguments->id, "Only this workflow")->check(not_empty());
 
   command = add("restart", "Continue a failed workflow from a step, under a new ID", restart);
   command

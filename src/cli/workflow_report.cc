@@ -92,7 +92,11 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
   std::string out =
       text(escaped(id), summary.phase == Phase::kEnded ? " has ended" : text(" is ", summary.state()),
            summary.was_cancelled ? ", and was cancelled\n" : "\n");
-  if (is_unserved) out += "no function serves it: none has its prefix, or that one is paused\n";
+  const std::string& version = summary.traits.version;
+  if (is_unserved)
+    out += text("no function serves it: none has its ", version.empty() ? "prefix" : "version",
+                ", or that one is paused\n");
+  if (!version.empty()) out += text("version ", version, '\n');
   for (const auto& [name, value] : summary.traits.labels)
     out += text("label ", escaped(name), '=', escaped(value), '\n');
   if (!summary.traits.fair_key.empty()) out += text("fair key ", escaped(summary.traits.fair_key), '\n');
@@ -148,6 +152,8 @@ std::string line_for(const json::View& row, bool as_json) {
   std::string out = text(escaped(row["id"].text()), '\t',
                          row["halted"].spelling() == "true" ? "halted" : row["state"].text(), "\tactive ",
                          format_time(row["active"].count()));
+  if (const std::string version = row["version"].text(); !version.empty())
+    out += "\tversion " + escaped(version);
   row["labels"].for_each_member([&](const json::View& name, const json::View& value) {
     out += text('\t', escaped(name.text()), '=', escaped(value.text()));
   });

@@ -3,6 +3,7 @@
 import itertools
 import json
 import re
+import socket
 import unittest
 from typing import NamedTuple
 from urllib.parse import urlencode
@@ -28,7 +29,7 @@ TOKENS = {
 ANY, ADMIN, BOTH = set(TOKENS), {"admin"}, {"owner", "tenant"}
 READ, APPEND = BOTH | {"read"}, BOTH | {"append"}
 # These stand for values that `query_of` makes for each call.
-NEW, TAIL, STARTED, FAILED, TURN, FENCE = (object() for _ in range(6))
+NEW, TAIL, STARTED, FAILED, VERSIONED, TURN, FENCE = (object() for _ in range(7))
 COMMIT = '{"states": [1], "operations": [{"id": "c", "op": 1, "answer": 1}]}'
 REGISTRY, SCHEDULES = "$workflows/functions", ("$workflows/schedules/a/", "$workflows/scheduling")
 
@@ -80,6 +81,7 @@ ROWS = {
     "POST workflows/cancel": Row(BOTH, {"id": STARTED, "upto": TAIL}, "a/"),
     "POST workflows/close-signals": Row(BOTH, {"id": STARTED, "upto": TAIL}, "a/"),
     "POST workflows/cancel-all": Row(BOTH, {"prefix": STARTED, "upto": TAIL}, "a/"),
+    "POST workflows/move-all": Row(BOTH, {"prefix": VERSIONED, "to": "1", "upto": TAIL}, "a/"),
     "POST workflows/restart": Row(BOTH, {"id": FAILED}, "a/"),
     "GET schedules": Row(READ, {"prefix": "a/"}),
     "PUT schedules": Row({"owner"}, {"prefix": NEW, "cron": "0 0 29 2 *", "upto": TAIL}, SCHEDULES),
@@ -106,6 +108,12 @@ class EveryRoute(unittest.TestCase):
         cls.numbers = itertools.count()
         workflow.start(cls.root, "a/flow", "SECRET")
         workflow.schedule(cls.root, "a/report/", "0 0 29 2 *", "SECRET")
+        # It answers no call, so nothing is appended to its workflows.
+        url = f"http://127.0.0.1:{cls.enterClassContext(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}/"
+        for version in "12":
+            workflow.register(
+                cls.root, "a/versioned/", url, version=version, call_timeout=3000, concurrency=1
+            )
         metalog.State(cls.root, "a/", lambda _, new: (new, None)).apply("key", "SECRET")
 
     @classmethod
@@ -119,6 +127,10 @@ class EveryRoute(unittest.TestCase):
         def value_of(parameter, value):
             if value is STARTED:
                 workflow.start(root, name, "SECRET")
+            if value is VERSIONED:
+                workflow.start(root, id := f"a/versioned/{name}", "SECRET")
+                eventually("it has its version", lambda: workflow.show(root, id).version)
+                return id
             if value is FAILED:
                 root.append(name, '{"value": "SECRET"}', id="input")
                 root.append(name, '{"step": "step/pay", "run": "1"}', id="call/0123456789abcdef/1")

@@ -35,7 +35,10 @@ FAMILIES = {
         200,
         16 * KIB,
     ),
-    "PUT functions, GET functions, POST functions/resume, DELETE functions": (255, 0),
+    "PUT functions, GET functions, POST workflows/move-all, POST functions/resume, DELETE functions": (
+        255,
+        0,
+    ),
     "PUT limits, GET limits, DELETE limits, PUT quotas, GET quotas, GET status, DELETE quotas": (64, 0),
     "GET rights, GET tail, POST trim": (255, 0),
 }
@@ -52,6 +55,7 @@ FIXED = {
     "max": 100,
     "rate": 1000,
     "seq": 1,
+    "to": "none",
     "url": "http://127.0.0.1:1/",
 }
 

@@ -233,6 +233,16 @@ def acting_on_all(log, name):
     yield last_record(log, name)
 
 
+@story("POST workflows/move-all", may_fail=True)
+def moving(log, name):
+    for version in "abc":
+        workflow.register(log, name, URL, version=version)
+    workflow.start(log, name, None)
+    yield {"prefix": name, "to": "a", "upto": log.tail()}, ""
+    workflow.move(log, name, "b")
+    yield lambda: workflow.show(log, name).version
+
+
 @story("POST workflows/restart")
 def restarting(log, name):
     def refuse(_):

@@ -67,7 +67,7 @@ INSIDE = {
     "AsyncContext.child": lambda c, tag, it: c.child(f"{tag}/child", it["json"]),
 }
 # These store nothing under a tag of the caller's, and have tests of their own.
-OTHERS = {"schedule_async", "cancel_all_async", "retry_all_async", "State.get_many"}
+OTHERS = {"schedule_async", "cancel_all_async", "retry_all_async", "move_all_async", "State.get_many"}
 
 
 def call_and_change(call, on, tag):
@@ -137,6 +137,8 @@ class Values(WithCluster):
 
     def test_so_do_the_other_calls(self):
         workflow.start(self.client, "others/1", labels={"when": "early"})
+        workflow.register(self.client, "others/", "http://127.0.0.1:9/", version="2")
+        workflow.register(self.client, "others/", "http://127.0.0.1:9/", version="1", share=0)
         eventually("the list", lambda: list(workflow.list(self.client, "others/")))
         State(self.client, "others/", keep_op).apply("/early", 1)
         calls = {
@@ -149,6 +151,9 @@ class Values(WithCluster):
             "retry_all_async": lambda c, tag, it: workflow.retry_all_async(
                 c, tag, labels=it["labels"], dry_run=True
             ),
+            "move_all_async": lambda c, tag, it: workflow.move_all_async(
+                c, tag, to="1", labels=it["labels"], dry_run=True
+            ),
             "State.get_many": lambda c, tag, it: State(c, "").get_many(it["list"]),
         }
         got = {
@@ -157,7 +162,7 @@ class Values(WithCluster):
         }
         schedule = got.pop("schedule_async")
         self.assertEqual((schedule.input, schedule.labels), ({"lines": [["early"]]}, {"when": "early"}))
-        self.assertEqual(list(got.values()), [["others/1"], ["others/1"], [1]])
+        self.assertEqual(list(got.values()), [["others/1"]] * 3 + [[1]])
 
     def test_a_retry_applies_the_same_operation(self):
         seen, op = [], {"take": 1}

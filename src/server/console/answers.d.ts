@@ -50,6 +50,7 @@ interface WorkflowRow {
   halted: boolean;
   limit: string | null;
   restarted_as: string | null;
+  version: string | null;
 }
 
 interface WorkflowPage {
@@ -75,6 +76,9 @@ interface WorkflowFunction {
   concurrency: number;
   call_timeout: number;
   state: string;
+  version: string | null;
+  share: number | null;
+  workflows: number | null;
 }
 
 interface Limit {

@@ -287,6 +287,7 @@ Result<Destination> destination_of(const dispatcher::Function& function, Authori
                               header_lines(url->authority, function.headers), "Metalog-Signature: v1="),
                  .body_end = text(R"(,"timeout_ms":)", function.timeout / 1ms, R"(,"prefix":)")};
   json::append_string(to.body_end, function.prefix);
+  if (!function.version.empty()) to.body_end += R"(,"version":)" + json::quoted(function.version);
   to.body_end += '}';
   if (to.endpoint.kind != client::Endpoint::Kind::kTls) return to;
   const auto trust = authorities.in(function.ca_file);
@@ -323,8 +324,8 @@ class CallingThread {
   void call(SignedCall signed_call) {
     asio::post(context_, [this, signed_call = std::move(signed_call)] { begin(signed_call); });
   }
-  void forget(const std::string& prefix) {
-    asio::post(context_, [this, prefix] { functions_.erase(prefix); });
+  void forget(const std::string& name) {
+    asio::post(context_, [this, name] { functions_.erase(name); });
   }
   void cancel(uint64_t number) {
     asio::post(context_, [this, number] {
@@ -338,7 +339,7 @@ class CallingThread {
   }
 
  private:
-  // What this thread keeps for one prefix.
+  // What this thread keeps for one function.
   struct Function {
     std::deque<std::shared_ptr<Connection>> idle;
     // Its address at which a call last got no answer, until one succeeds without avoiding it. A paused
@@ -353,7 +354,7 @@ class CallingThread {
 
   void sweep() {
     const Time now = monotonic_now();
-    for (auto& [prefix, function] : functions_)
+    for (auto& [name, function] : functions_)
       std::erase_if(function->idle,
                     [&](const auto& it) { return !it->may_be_reused(now) || it->has_input(); });
     sweeper_.expires_after(kSweepPeriod);
@@ -362,7 +363,7 @@ class CallingThread {
 
   void begin(const SignedCall& signed_call) {
     const dispatcher::Call& call = signed_call.call;
-    std::shared_ptr<Function>& function = functions_[call.function->prefix];
+    std::shared_ptr<Function>& function = functions_[call.function->name()];
     if (!function) function = std::make_shared<Function>();
     Connection& connection =
         *(open_[call.number] = {function, connection_for(*function, signed_call)}).connection;
@@ -413,6 +414,7 @@ class CallingThread {
     body_.append(R"(,"call":)").append(std::to_string(call.number));
     body_.append(R"(,"alone":)").append(call.is_alone ? "true" : "false");
     if (call.asks_for_report) body_ += R"(,"report":true)";
+    if (!call.next_version.empty()) body_ += R"(,"next_version":)" + json::quoted(call.next_version);
     if (call.is_in_group) body_ += R"(,"group":true)";
     if (call.places > 0) body_ += text(R"(,"admitted":)", call.admitted, R"(,"places":)", call.places);
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
@@ -424,7 +426,7 @@ class CallingThread {
 
   asio::io_context context_{1};
   asio::steady_timer sweeper_{context_};
-  std::map<std::string, std::shared_ptr<Function>> functions_;  // By prefix.
+  std::map<std::string, std::shared_ptr<Function>> functions_;  // By name.
   const std::function<void(uint64_t, const Answer&)> on_answer_;
   boost::unordered_flat_map<uint64_t, Open> open_;
   std::string body_;
@@ -454,7 +456,7 @@ class HttpCaller final : public dispatcher::Caller {
     const size_t thread = loads_[0] < kFewCalls ? 0 : std::ranges::min_element(loads_) - loads_.begin();
     ++loads_.at(thread);
     open_[call.number] = {thread, std::move(done)};
-    Known& known = known_[call.function->prefix];
+    Known& known = known_[call.function->name()];
     // A new destination has the latest authorities.
     if (known.function != call.function || monotonic_now() >= known.since + kLongestUse) {
       Result<Destination> to = destination_of(*call.function, authorities_);
@@ -473,9 +475,9 @@ class HttpCaller final : public dispatcher::Caller {
 
   void cancel(uint64_t number) override { threads_[take(number).thread].cancel(number); }
 
-  void forget(const std::string& prefix) override {
-    known_.erase(prefix);
-    for (CallingThread& thread : threads_) thread.forget(prefix);
+  void forget(const std::string& name) override {
+    known_.erase(name);
+    for (CallingThread& thread : threads_) thread.forget(name);
   }
 
   void probe(const dispatcher::Function& function, std::function<void(bool)> done) override {
@@ -528,7 +530,7 @@ class HttpCaller final : public dispatcher::Caller {
   asio::io_context& context_;
   const std::function<const CallKeys&(const dispatcher::Call&)> keys_of_;
   Authorities authorities_;
-  std::map<std::string, Known> known_;  // By prefix.
+  std::map<std::string, Known> known_;  // By name.
   boost::unordered_flat_map<uint64_t, Open> open_;
   std::array<size_t, kThreads> loads_{};
   dispatcher::Lifetime lifetime_;

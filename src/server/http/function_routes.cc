@@ -4,13 +4,16 @@
 #include "common/wire/record.h"
 #include "server/http/dating.h"
 #include "server/http/function_url.h"
-#include "server/workflows/roster/registry.h"
+#include "server/http/workflow_finder.h"
+#include "server/workflows/roster/version_changes.h"
 
 namespace metalog::http {
 namespace {
 
 using client::ErrorCode;
+using Counts = dispatcher::Candidates::Counts;
 using dispatcher::Function;
+using dispatcher::kNoVersion;
 using dispatcher::Registry;
 using Refusal = std::optional<client::Error>;
 
@@ -23,26 +26,40 @@ constexpr size_t kMostUrlBytes = 2 * kKiB;
 constexpr uint64_t kMostConcurrency = 100'000;
 constexpr uint32_t kLongestCallSeconds = 86'400;
 
-std::string json_of(const Function& function, Bytes state) {
-  return text(R"({"prefix":)", json::quoted(function.prefix), R"(,"url":)", json::quoted(function.url),
-              R"(,"concurrency":)", function.concurrency, R"(,"call_timeout":)", function.timeout / 1.0s,
-              R"(,"state":")", state, R"("})");
+// A function's version, share and count are null unless its prefix has versions. So is a count that is
+// unknown.
+Response answer_with_counts(const dispatcher::Options& file, const Registry& registry,
+                            std::optional<Counts> counts) {
+  std::string list;
+  const auto add = [&](const Function& function, Bytes state) {
+    const auto versions = registry.versions.find(function.prefix);
+    const bool has_versions = versions != registry.versions.end();
+    const std::string version(dispatcher::or_none(function.version));
+    list += text(
+        list.empty() ? "" : ",", R"({"prefix":)", json::quoted(function.prefix), R"(,"url":)",
+        json::quoted(function.url), R"(,"concurrency":)", function.concurrency, R"(,"call_timeout":)",
+        function.timeout / 1.0s, R"(,"state":")", state, R"(","version":)",
+        has_versions || state == "removed" ? json::quoted(version) : "null", R"(,"share":)",
+        has_versions ? text(versions->second.share_of(function.version)) : "null", R"(,"workflows":)",
+        counts && (has_versions || state == "removed") ? text((*counts)[{function.prefix, version}]) : "null",
+        '}');
+    if (counts) counts->erase({function.prefix, version});
+  };
+  for (const Function& function : file.functions)
+    add(function, registry.pauses_the_files_functions() ? "paused" : "configured");
+  for (const Function& function : functions_in_force({.defaults = file.defaults}, registry)) {
+    const bool is_overridden = function.version.empty() &&
+                               std::ranges::count(file.functions, function.prefix, &Function::prefix) > 0;
+    add(function, is_overridden ? "overridden" : function.is_paused ? "paused" : "registered");
+  }
+  for (const auto& [key, count] : counts.value_or(Counts())) {
+    if (key.second != kNoVersion) add({.prefix = key.first, .version = key.second}, "removed");
+  }
+  return {200, R"({"functions":[)" + list + "]}"};
 }
 
 Response answer_with_functions(const dispatcher::Options& file, const Registry& registry) {
-  std::string list;
-  for (const Function& function : file.functions)
-    list += (list.empty() ? "" : ",") +
-            json_of(function, registry.pauses_the_files_functions() ? "paused" : "configured");
-  for (const auto& [prefix, given] : registry.functions) {
-    const Function function =
-        functions_in_force({.defaults = file.defaults}, Registry{{{prefix, given}}}).front();
-    const bool is_overridden = std::ranges::count(file.functions, prefix, &Function::prefix) > 0;
-    list += (list.empty() ? "" : ",") + json_of(function, is_overridden                ? "overridden"
-                                                          : !registry.is_paused(given) ? "registered"
-                                                                                       : "paused");
-  }
-  return {200, R"({"functions":[)" + list + "]}"};
+  return answer_with_counts(file, registry, std::nullopt);
 }
 
 Response answer_with_limits(const dispatcher::Options& /*file*/, const Registry& registry) {
@@ -56,19 +73,38 @@ Response answer_with_limits(const dispatcher::Options& /*file*/, const Registry&
   return {200, R"({"limits":[)" + list + "]}"};
 }
 
-// Only the dispatchers may append to their tags, so it checks the caller's right itself.
+// Only the dispatchers may append to their tags, so it checks the caller's right itself. Null if it has
+// answered.
+std::shared_ptr<dispatcher::Log> begin(const ServerOptions& options, Exchange& exchange) {
+  client::Session* session = exchange.begin_as_dispatcher(options);
+  if (session == nullptr) return nullptr;
+  if (exchange.rights(options).admin) return dated_log(*session, exchange);
+  exchange.respond(failure(ErrorCode::kForbidden, "the token has no admin right"));
+  return nullptr;
+}
+
+std::string take_change_id(Exchange& exchange) {
+  const std::string key = exchange.take_id();
+  return key.empty() ? text(random_id()) : key;
+}
+
 void serve(const ServerOptions& options, Exchange& exchange, const dispatcher::RegistryChange& change,
            Response (*render)(const dispatcher::Options&, const Registry&) = answer_with_functions) {
-  const std::string key = exchange.take_id();
-  client::Session* session = exchange.begin_as_dispatcher(options);
-  if (session == nullptr) return;
-  if (!exchange.rights(options).admin)
-    return exchange.respond(failure(ErrorCode::kForbidden, "the token has no admin right"));
-  const auto log = dated_log(*session, exchange);
+  const std::string id = take_change_id(exchange);
+  const auto log = begin(options, exchange);
+  if (!log) return;
   const auto done = exchange.answer(
       [&options, log, render](const Registry& registry) { return render(options.dispatcher, registry); });
-  if (!change) return read_registry(*log, done);
-  change_registry(*log, key.empty() ? text(random_id()) : key, change, done);
+  change ? change_registry(*log, id, change, done) : read_registry(*log, done);
+}
+
+// The finder has a session of its own, so the caller's may be gone by then, and `next` doesn't run.
+void count_and_then(WorkflowFinder& finder, const Exchange& exchange, const client::Callback<Counts>& next) {
+  finder.count_by_version(
+      exchange.timeout.value_or(client::Options().timeout) / 2,
+      [next, caller = std::weak_ptr(exchange.call.carrier)](const client::Reply<Counts>& counts) {
+        if (const auto alive = caller.lock()) next(counts);
+      });
 }
 
 // None at all stands for every workflow.
@@ -90,12 +126,20 @@ uint32_t take_concurrency(QueryString& query) {
   return concurrency.value_or(0);
 }
 
-void list_functions(const ServerOptions& options, Exchange& exchange) { serve(options, exchange, nullptr); }
+void list_functions(const ServerOptions& options, WorkflowFinder& finder, Exchange& exchange) {
+  const auto log = begin(options, exchange);
+  if (!log) return;
+  const auto counts = std::make_shared<std::optional<Counts>>();
+  const auto done = exchange.answer([&options, log, counts](const Registry& registry) {
+    return answer_with_counts(options.dispatcher, registry, *counts);
+  });
+  count_and_then(finder, exchange, [=](const client::Reply<Counts>& counted) {
+    if (counted) *counts = *counted;
+    read_registry(*log, done);
+  });
+}
 
-void register_function(const ServerOptions& options, Exchange& exchange) {
-  QueryString& query = exchange.query;
-  const std::string prefix = take_prefix(options, query, false);
-  const std::string url = query.take_needed("url");
+dispatcher::Registration take_registration(QueryString& query, const std::string& url) {
   const uint32_t concurrency = take_concurrency(query);
   const auto timeout = query.take_seconds("call_timeout", kLongestCallSeconds);
   if (url.size() > kMostUrlBytes || !is_utf8(url))
@@ -103,24 +147,76 @@ void register_function(const ServerOptions& options, Exchange& exchange) {
   if (const auto parsed = FunctionUrl::parse(url); !parsed && !url.empty())
     query.fail(parsed.failure().message);
   if (timeout && *timeout < 100ms) query.fail("a call's timeout must be at least 0.1 s");
+  return {url, concurrency, static_cast<uint64_t>(timeout.value_or(0ms).count())};
+}
+
+std::optional<uint32_t> take_share(QueryString& query, Bytes version) {
+  const std::optional<uint64_t> share = query.take_number("share");
+  if (share > 100U) query.fail("a share is a percentage, from 0 to 100");
+  if (share && version.empty()) query.fail("a share needs a version");
+  return share;
+}
+
+void register_function(const ServerOptions& options, Exchange& exchange) {
+  QueryString& query = exchange.query;
+  const std::string version = take_version(query, "version");
+  const std::optional<uint32_t> share = take_share(query, version);
+  const std::string prefix = take_prefix(options, query, !version.empty());
+  const std::string url = share ? query.take("url").value_or("") : query.take_needed("url");
+  if (share && url.empty()) {
+    return serve(options, exchange, [=, &options](Registry& registry) {
+      return set_share(options.dispatcher, registry, prefix, version, *share);
+    });
+  }
+  if (version == kNoVersion) query.fail("the version `none` is the function that is registered without one");
+  const dispatcher::Registration given = take_registration(query, url);
   serve(options, exchange, [=, &options](Registry& registry) -> Refusal {
     // Functions may register themselves as they start, and that must not end the pause of any workflow.
     const bool is_paused = std::ranges::any_of(
         functions_in_force(options.dispatcher, registry),
         [&](const Function& it) { return it.is_paused && prefix.starts_with(it.prefix); });
-    registry.functions[prefix] = {url, concurrency, static_cast<uint64_t>(timeout.value_or(0ms).count()),
-                                  is_paused ? 0 : registry.last_restore};
-    if (registry.functions.size() <= kMostFunctions) return std::nullopt;
-    return client::Error{.code = ErrorCode::kTooLarge,
-                         .message = text("at most ", kMostFunctions, " functions can be registered")};
+    dispatcher::Registration function = given;
+    function.restore = is_paused ? 0 : registry.last_restore;
+    if (!version.empty() && options.cluster_version() < kThirdClusterVersion)
+      return dispatcher::versions_need_finalizing();
+    version.empty() ? void(registry.functions[prefix] = function) : void(registry.versions[prefix]);
+    size_t prefixes = registry.versions.size();
+    for (const auto& each : registry.functions) prefixes += registry.versions.contains(each.first) ? 0 : 1;
+    if (prefixes > kMostFunctions) {
+      return client::Error{.code = ErrorCode::kTooLarge,
+                           .message = text("at most ", kMostFunctions, " functions can be registered")};
+    }
+    return version.empty() ? std::nullopt
+                           : register_version(options.dispatcher, registry, prefix, version, function, share);
   });
 }
 
-void remove_function(const ServerOptions& options, Exchange& exchange) {
-  serve(options, exchange, [prefix = take_prefix(options, exchange.query, true)](Registry& registry) {
-    registry.functions.erase(prefix);
-    return Refusal();
+void remove_function(const ServerOptions& options, WorkflowFinder& finder, Exchange& exchange) {
+  const std::string prefix = take_prefix(options, exchange.query, true);
+  const std::string version(dispatcher::or_none(take_version(exchange.query, "version")));
+  const bool force = exchange.query.take_flag("force");
+  const std::string id = take_change_id(exchange);
+  const auto log = begin(options, exchange);
+  if (!log) return;
+  const auto done = exchange.answer([&options, log](const Registry& registry) {
+    return answer_with_functions(options.dispatcher, registry);
   });
+  const auto remove = [=](const client::Reply<Counts>& counts) {
+    const auto change = [=](Registry& registry) -> Refusal {
+      if (!registry.versions.contains(prefix)) return remove_version(registry, prefix, version);
+      if (version == kNoVersion && !registry.functions.contains(prefix))
+        return client::Error{.code = ErrorCode::kInvalid,
+                             .message = "only versions are registered for this prefix: name one"};
+      if (!counts) return counts.error();
+      const auto count = counts->find({prefix, version});
+      if (count == counts->end()) return remove_version(registry, prefix, version);
+      return client::Error{.code = ErrorCode::kInvalid,
+                           .message = text("this version has unfinished workflows (", count->second,
+                                           "): wait for them, move them, or force it")};
+    };
+    change_registry(*log, id, change, done);
+  };
+  force ? remove(Counts()) : count_and_then(finder, exchange, remove);
 }
 
 void resume_functions(const ServerOptions& options, Exchange& exchange) {
@@ -178,11 +274,18 @@ void remove_limit(const ServerOptions& options, Exchange& exchange) {
 
 }  // namespace
 
-Routes function_routes(const RouteContext& context) {
-  const auto with_options = [&](auto handle) { return std::bind_front(handle, std::cref(context.options)); };
-  return {{"GET", "/v1/functions", with_options(list_functions)},
+Routes function_routes(const ServerOptions& options, const std::shared_ptr<WorkflowFinder>& finder) {
+  const auto with_options = [&](auto handle) { return std::bind_front(handle, std::cref(options)); };
+  const auto finding = [&](auto handle) {
+    return [&options, finder, handle](Exchange& exchange) { handle(options, *finder, exchange); };
+  };
+  return {{"GET", "/v1/functions", finding(list_functions), Body::kRefused, WorkflowFinder::kAffinity},
           {{"PUT", Late::kReplaces}, "/v1/functions", with_options(register_function)},
-          {{"DELETE", Late::kReplaces}, "/v1/functions", with_options(remove_function)},
+          {{"DELETE", Late::kReplaces},
+           "/v1/functions",
+           finding(remove_function),
+           Body::kRefused,
+           WorkflowFinder::kAffinity},
           {{"POST", Late::kReplaces}, "/v1/functions/resume", with_options(resume_functions)},
           {"GET", "/v1/limits", with_options(list_limits)},
           {{"PUT", Late::kReplaces}, "/v1/limits", with_options(set_limit)},

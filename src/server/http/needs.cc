@@ -32,6 +32,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"/v1/workflows/result", {}},
     {"/v1/workflows/retry-all", {true, 8 * kMiB, Work::kListing}},
     {"/v1/workflows/cancel-all", {true, 8 * kMiB, Work::kListing}},
+    {"/v1/workflows/move-all", {true, 8 * kMiB, Work::kListing}},
     {"/v1/workflows/retry", {}},
     {"/v1/workflows/cancel", {}},
     {"/v1/workflows/close-signals", {}},

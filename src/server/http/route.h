@@ -114,14 +114,13 @@ struct RouteContext {
 // Each family has a file of its own. It is called once for each thread, and what its handlers capture is used
 // only by that thread.
 Routes record_routes(const RouteContext& context);
-Routes function_routes(const RouteContext& context);
 Routes quota_routes(const RouteContext& context);
 Routes object_routes(const RouteContext& context);
 Routes status_routes(const RouteContext& context);
 Routes workflow_routes(const RouteContext& context);
 
 inline constexpr std::array kRouteFamilies{
-    record_routes, function_routes, quota_routes, object_routes, status_routes, workflow_routes,
+    record_routes, quota_routes, object_routes, status_routes, workflow_routes,
 };
 
 }  // namespace metalog::http

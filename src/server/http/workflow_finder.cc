@@ -2,6 +2,7 @@
 
 #include "common/security/token.h"
 #include "server/workflows/roster/roster.h"
+#include "server/workflows/roster/routing.h"
 
 namespace metalog::http {
 namespace {
@@ -11,6 +12,9 @@ using client::ErrorCode;
 constexpr Duration kLongestIdle = 10min;
 
 bool is_restored(const auto& reply) { return !reply && reply.error().code == ErrorCode::kRestored; }
+
+// That concerns the finder's session, and the caller's may be younger.
+client::Error just_restored() { return {.retry = true, .message = "the log has just been restored"}; }
 
 struct Asker {
   void answer(const client::Reply<dispatcher::Candidates>& reply) {
@@ -56,24 +60,62 @@ void WorkflowFinder::search(const Exchange& exchange, dispatcher::Query query,
       }))
     return done(client::Error{.code = ErrorCode::kForbidden,
                               .message = "the token may not read any tag with this prefix"});
+  const client::Milliseconds timeout = exchange.timeout.value_or(client::Options().timeout);
+  if (query.move_to.empty()) return search(static_cast<uint32_t>(tenant), std::move(query), timeout, done);
+  read_registry([=, this](const client::Reply<dispatcher::Registry>& registry) mutable {
+    if (!registry) return done(registry.error());
+    query.routing = routing_by(*registry);
+    if (registry->versions.empty() && options_.cluster_version() < kThirdClusterVersion)
+      return done(dispatcher::versions_need_finalizing());
+    if (!query.routing->has_version(query.prefix, query.move_to))
+      return done(client::Error{.code = ErrorCode::kInvalid,
+                                .message = "no function for this prefix has that version"});
+    search(static_cast<uint32_t>(tenant), query, timeout, done);
+  });
+}
+
+void WorkflowFinder::count_by_version(client::Milliseconds timeout,
+                                      const client::Callback<dispatcher::Candidates::Counts>& done) {
+  read_registry([=, this](const client::Reply<dispatcher::Registry>& registry) {
+    if (!registry) return done(registry.error());
+    if (registry->versions.empty()) return done(dispatcher::Candidates::Counts());
+    search(0, {.wants_counts = true, .routing = routing_by(*registry), .wants_self_run = false}, timeout,
+           [done](const client::Reply<dispatcher::Candidates>& found) {
+             found ? done(found->counts) : done(found.error());
+           });
+  });
+}
+
+void WorkflowFinder::read_registry(const client::Callback<dispatcher::Registry>& done) {
+  dispatcher::read_registry(begin_request().log,
+                            [=, this](const client::Reply<dispatcher::Registry>& registry) {
+                              end_request(is_restored(registry));
+                              is_restored(registry) ? done(just_restored()) : done(registry);
+                            });
+}
+
+std::shared_ptr<const dispatcher::Routing> WorkflowFinder::routing_by(
+    const dispatcher::Registry& registry) const {
+  return std::make_shared<dispatcher::Routing>(functions_in_force(options_.dispatcher, registry));
+}
+
+void WorkflowFinder::search(uint32_t tenant, dispatcher::Query query, client::Milliseconds timeout,
+                            const client::Callback<dispatcher::Candidates>& done) {
   const auto asker = std::make_shared<Asker>(Asker{done, boost::asio::steady_timer(sessions_.context())});
-  asker->deadline.expires_after(exchange.timeout.value_or(client::Options().timeout));
+  asker->deadline.expires_after(timeout);
   asker->deadline.async_wait([weak = std::weak_ptr(asker)](const boost::system::error_code& /*cancelled*/) {
     if (const auto alive = weak.lock())
       alive->answer(client::Error{.retry = true, .message = "timed out while searching the workflows"});
   });
   const auto on_found = [this, asker](const auto& reply) {
     end_request(is_restored(reply));
-    // That concerns this session, and the caller's may be younger.
-    is_restored(reply)
-        ? asker->answer(client::Error{.retry = true, .message = "the log has just been restored"})
-        : asker->answer(reply);
+    is_restored(reply) ? asker->answer(just_restored()) : asker->answer(reply);
   };
-  begin_request().catalog.search(static_cast<uint32_t>(tenant), std::move(query), on_found,
-                                 [asker] { return !asker->done; });
+  begin_request().catalog.search(tenant, std::move(query), on_found, [asker] { return !asker->done; });
 }
 
-void WorkflowFinder::check_served(const std::string& id, client::Milliseconds timeout,
+void WorkflowFinder::check_served(const std::string& id, const std::string& version,
+                                  client::Milliseconds timeout,
                                   const std::function<void(std::optional<bool>)>& done) {
   client::Read latest = client::Read::latest(dispatcher::kRosterTag);
   latest.timeout = timeout;
@@ -81,7 +123,13 @@ void WorkflowFinder::check_served(const std::string& id, client::Milliseconds ti
     end_request(is_restored(page));
     if (!page) return done(std::nullopt);
     const auto beat = page->empty() ? std::nullopt : dispatcher::Beat::parse(*page->first());
-    done(beat && beat->serves(id));
+    if (version.empty() || !beat) return done(beat && beat->serves(id));
+    read_registry([=, this](const client::Reply<dispatcher::Registry>& registry) {
+      if (!registry) return done(std::nullopt);
+      const auto routing = routing_by(*registry);
+      const dispatcher::Function* function = routing->function_for(id, version);
+      done(function != nullptr && !function->is_paused);
+    });
   });
 }
 

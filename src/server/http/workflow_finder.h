@@ -6,6 +6,7 @@
 
 #include "server/http/route.h"
 #include "server/workflows/lists/catalog.h"
+#include "server/workflows/roster/registry.h"
 
 namespace metalog::http {
 
@@ -20,8 +21,11 @@ class WorkflowFinder {
   // Finds only what the exchange's token may read, and answers within its timeout.
   void search(const Exchange& exchange, dispatcher::Query query,
               const client::Callback<dispatcher::Candidates>& done);
+  // Of all tenants' unfinished workflows. It gives none unless some function has a version.
+  void count_by_version(client::Milliseconds timeout,
+                        const client::Callback<dispatcher::Candidates::Counts>& done);
   // Whether a function would be called for the ID. Nothing if that can't be told now.
-  void check_served(const std::string& id, client::Milliseconds timeout,
+  void check_served(const std::string& id, const std::string& version, client::Milliseconds timeout,
                     const std::function<void(std::optional<bool>)>& done);
 
  private:
@@ -35,6 +39,10 @@ class WorkflowFinder {
     bool is_void = false;  // The log was restored.
   };
 
+  void search(uint32_t tenant, dispatcher::Query query, client::Milliseconds timeout,
+              const client::Callback<dispatcher::Candidates>& done);
+  void read_registry(const client::Callback<dispatcher::Registry>& done);
+  std::shared_ptr<const dispatcher::Routing> routing_by(const dispatcher::Registry& registry) const;
   Open& begin_request();
   void end_request(bool was_restored);
 
@@ -44,9 +52,12 @@ class WorkflowFinder {
   std::optional<Open> open_;
 };
 
+// Empty if the parameter is missing.
+std::string take_version(QueryString& query, Bytes parameter);
 // The labels and the fair key.
 dispatcher::Traits take_traits(QueryString& query);
-// They are among the workflows' routes.
+// These are among the workflows' routes.
+Routes function_routes(const ServerOptions& options, const std::shared_ptr<WorkflowFinder>& finder);
 Routes schedule_routes(const ServerOptions& options, const std::shared_ptr<WorkflowFinder>& finder);
 
 }  // namespace metalog::http

@@ -51,6 +51,7 @@ dispatcher::Query take_query(QueryString& given) {
   dispatcher::Query query{.prefix = given.take("prefix").value_or(""),
                           .state = given.take("state").value_or(""),
                           .labels = take_labels(given).labels,
+                          .version = take_version(given, "version"),
                           .cursor = given.take("cursor").value_or("")};
   if (const auto idle = given.take_seconds("idle_for", kLongestIdleSeconds)) {
     query.idle_for_ms = idle->count();
@@ -121,7 +122,8 @@ void act_on_all(WorkflowFinder& finder, Exchange& exchange, dispatcher::Query qu
   query.upto = upto.value_or(query.upto);
   query.action = is_dry_run ? BulkAction::kNone : kind;
   if (exchange.request.has_body()) query.ids = take_ids(exchange);
-  if (query.wants_ended()) exchange.query.fail("a workflow that has ended can't be retried or cancelled");
+  if (query.wants_ended())
+    exchange.query.fail("a workflow that has ended can't be retried, cancelled or moved");
   if (exchange.begin_dated(is_dry_run || upto) == nullptr) return;
   if (cursor.has_only_its_error_left()) return exchange.respond(failure(cursor.error()));
   serve_page(finder, exchange, query, is_dry_run ? nullptr : action, [cursor](dispatcher::Rows rows) {
@@ -148,6 +150,18 @@ void retry_all(WorkflowFinder& finder, Exchange& exchange) {
   act_on_all(finder, exchange, query, BulkAction::kRetry, action);
 }
 
+void move_all(WorkflowFinder& finder, Exchange& exchange) {
+  dispatcher::Query query = take_query(exchange.query);
+  query.wants_self_run = false;
+  query.move_to = take_version(exchange.query, "to");
+  if (query.move_to.empty()) exchange.query.fail("the parameter to must name a version");
+  const auto action = [version = query.move_to, passed = exchange.take_since()](
+                          dispatcher::Log& log, const Summary& row, const auto& done) {
+    dispatcher::move_workflow(log, {row.id, passed, row.last}, version, done);
+  };
+  act_on_all(finder, exchange, query, BulkAction::kNone, action);
+}
+
 dispatcher::Cancel take_cancel(QueryString& query) {
   const bool force = query.take_flag("force");
   if (!query.take_flag("stop_steps")) return force ? dispatcher::Cancel::kForce : dispatcher::Cancel::kAsk;
@@ -165,7 +179,7 @@ void cancel_all(WorkflowFinder& finder, Exchange& exchange) {
     dispatcher::cancel_workflow(log, to, reason, how, done);
   };
   const dispatcher::Query query = take_query(exchange.query);
-  if (query.prefix.empty() && query.labels.empty() && query.state.empty() &&
+  if (query.prefix.empty() && query.labels.empty() && query.state.empty() && query.version.empty() &&
       query.idle_since_ms == UINT64_MAX)
     exchange.query.fail("this would cancel every workflow: give a prefix, a state, a label or an idle time");
   act_on_all(finder, exchange, query, BulkAction::kCancel, action);
@@ -188,7 +202,8 @@ void show_workflow(WorkflowFinder& finder, Exchange& exchange) {
       };
       if (const auto alive = caller.lock()) Exchange::answer_through(session, respond, render)(reply);
     };
-    reply && reply->needs_function() ? finder.check_served(id, patience, answer) : answer(std::nullopt);
+    reply && reply->needs_function() ? finder.check_served(id, reply->traits.version, patience, answer)
+                                     : answer(std::nullopt);
   };
   read_summary(*log, id, dispatcher::Detail::kFull, keeping(log, on_summary));
 }
@@ -297,6 +312,13 @@ void restart_workflow(Exchange& exchange) {
 
 }  // namespace
 
+std::string take_version(QueryString& query, Bytes parameter) {
+  const std::optional<std::string> version = query.take(parameter);
+  if (const auto mistake = version ? dispatcher::broken_version(*version) : std::nullopt)
+    query.fail(*mistake);
+  return version.value_or("");
+}
+
 dispatcher::Traits take_traits(QueryString& query) {
   dispatcher::Traits traits = take_labels(query);
   if (const auto mistake = traits.set_fair_key(query.take("fair_key").value_or(""))) query.fail(*mistake);
@@ -319,6 +341,11 @@ Routes workflow_routes(const RouteContext& context) {
                  finding(cancel_all),
                  Body::kTaken,
                  WorkflowFinder::kAffinity},
+                {{"POST", Late::kHasToken},
+                 "/v1/workflows/move-all",
+                 finding(move_all),
+                 Body::kTaken,
+                 WorkflowFinder::kAffinity},
                 {"GET", "/v1/workflows/show", finding(show_workflow)},
                 {"GET", "/v1/workflows/result", await_result},
                 {{"POST", Late::kAdds}, "/v1/workflows/retry", retry_workflow},
@@ -328,6 +355,7 @@ Routes workflow_routes(const RouteContext& context) {
                 {{"POST", Late::kHasToken}, "/v1/workflows/close-signals", close_signals},
                 {{"POST", Late::kAdds}, "/v1/workflows/restart", restart_workflow}};
   std::ranges::copy(schedule_routes(context.options, finder), std::back_inserter(routes));
+  std::ranges::copy(function_routes(context.options, finder), std::back_inserter(routes));
   return routes;
 }
 

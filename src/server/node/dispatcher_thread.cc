@@ -175,7 +175,7 @@ class Driver final : public DispatcherThread {
   }
 
   void apply(const dispatcher::Registry& registry) {
-    const bool has_functions = !options_.dispatcher.functions.empty() || !registry.functions.empty();
+    const bool has_functions = !options_.dispatcher.functions.empty() || registry.has_functions();
     has_functions ? schedules_.reset() : look_for_schedules();
     if (!has_functions && !schedules_ && !dispatcher_) return;
     const bool dispatches = has_functions || !schedules_ || schedules_->exist;

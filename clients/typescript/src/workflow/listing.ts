@@ -2,6 +2,7 @@
 import type { Client } from "../client.js";
 import { spellingOf } from "../naming.js";
 import type { ApiOptions } from "../values.js";
+import { spelledVersion } from "./registration.js";
 import { spelledLabels } from "./starting.js";
 import type { Status } from "./status.js";
 import { current, replaceIfRestored, withCurrent } from "./successors.js";
@@ -10,7 +11,7 @@ const PAGE_ROWS = 200;
 
 export interface Row extends Pick<
   Status,
-  "id" | "state" | "labels" | "events" | "children" | "until" | "error" | "step" | "limit"
+  "id" | "state" | "labels" | "events" | "children" | "until" | "error" | "step" | "limit" | "version"
 > {
   /** When it last did more than fail, in Unix milliseconds. */
   active: number;
@@ -24,6 +25,7 @@ export interface Filters {
   state?: Status["state"] | "halted" | "ended";
   labels?: Record<string, string>;
   idleForMs?: number;
+  version?: string;
 }
 
 type Query = ApiOptions["parameters"];
@@ -102,40 +104,59 @@ export function cancelAll(
   });
 }
 
+/** Has the version `to` of their function serve those that `list` gives, and gives their IDs. */
+export async function moveAll(
+  client: Client,
+  prefix: string,
+  { to, dryRun, ...filters }: Filters & { to: string; dryRun?: boolean },
+): Promise<string[]> {
+  return await act(client, "/move-all", prefix, filters, { to: spelledVersion(to), dry_run: dryRun });
+}
+
+/** Has the version `to` of its function serve it. False if it has that one, or isn't the cluster's to run. */
+export async function move(client: Client, workflow: string, to: string): Promise<boolean> {
+  const options = { to: spelledVersion(to) };
+  return (await act(client, "/move-all", workflow, {}, options, JSON.stringify([workflow]))).length > 0;
+}
+
 function act(
   client: Client,
   action: string,
   prefix: string,
   filters: Filters,
   options: Query,
+  body?: string,
 ): Promise<string[]> {
   return withCurrent(client, async (client) => {
     const query = { ...queryOf(prefix, filters), ...options, upto: await client.tail() };
     const ids: string[] = [];
-    for await (const { id } of rows(client, action, query)) ids.push(id);
+    for await (const { id } of rows(client, action, query, body)) ids.push(id);
     return ids;
   });
 }
 
-function queryOf(prefix: string, { state, labels = {}, idleForMs, ...others }: Filters): Query {
+function queryOf(prefix: string, { state, labels = {}, idleForMs, version, ...others }: Filters): Query {
   // A filter that was dropped would widen a cancel.
   const [unknown] = Object.keys(others);
-  if (unknown) throw new TypeError(`the filters are state, labels and idleForMs, and not ${unknown}`);
+  if (unknown)
+    throw new TypeError(`the filters are state, labels, idleForMs and version, and not ${unknown}`);
   if (typeof prefix !== "string") throw new TypeError("the prefix must be a string");
   return {
     prefix: prefix || undefined,
     state: state == null ? undefined : spellingOf("`state`", state),
     label: spelledLabels(labels),
     idle_for: idleForMs === undefined ? undefined : idleForMs / 1000,
+    version: spelledVersion(version),
     limit: PAGE_ROWS,
   };
 }
 
-async function* rows(client: Client, action: string, query: Query): AsyncGenerator<Row> {
+async function* rows(client: Client, action: string, query: Query, body?: string): AsyncGenerator<Row> {
   let cursor: string | undefined;
   do {
     const answer = client.api(action ? "POST" : "GET", `/v1/workflows${action}`, {
       parameters: { ...query, cursor },
+      body,
     });
     const page = (await answer) as { workflows: Record<string, unknown>[]; cursor: string | null };
     for (const { fair_key: fairKey, restarted_as: restartedAs, ...fields } of page.workflows) {

@@ -20,6 +20,7 @@ const FIELDS = [
   "labels",
   "untaken",
   "cancelled",
+  "version",
 ];
 
 export interface Status {
@@ -50,6 +51,8 @@ export interface Status {
   /** They have been called and have no outcome, so a cancel waits for them. */
   pendingSteps: string[];
   signalsClosed: boolean;
+  /** That of the function which serves it. */
+  version?: string;
 }
 
 /** Undefined if the workflow hasn't begun. */

@@ -12,6 +12,8 @@ namespace metalog::dispatcher {
 
 struct Function {
   bool operator==(const Function&) const = default;
+  // No other function has it.
+  std::string name() const { return version.empty() ? prefix : text(prefix, " (version ", version, ')'); }
 
   std::string prefix;
   std::string url;
@@ -20,6 +22,8 @@ struct Function {
   size_t concurrency = 0;                      // Calls at once, from all dispatchers together.
   Duration timeout{};
   bool is_paused = false;  // Its workflows wait, even if another function has a shorter prefix of theirs.
+  std::string version;     // Empty if it has none.
+  uint32_t share = 0;      // A version gets so many in a hundred of its prefix's new workflows.
 };
 
 // For the steps that name it, in the workflows with its prefix.
@@ -60,6 +64,7 @@ struct Call {
   uint32_t places = 0;       // So many steps may be called,
   uint64_t admitted = 0;     // under the limit that the suspension with this number names.
   bool asks_for_report = true;
+  std::string next_version;  // For its checkpoint, if a new workflow would get another than the function's.
 };
 
 class Caller {
@@ -70,7 +75,7 @@ class Caller {
   virtual void call(const Call& call, std::function<void(const Answer&)> done) = 0;
   virtual void cancel(uint64_t number) = 0;
   // That function has gone, and has no open call.
-  virtual void forget(const std::string& prefix) = 0;
+  virtual void forget(const std::string& name) = 0;
   // Tries to connect, and sends nothing. `done` runs later, within a few seconds.
   virtual void probe(const Function& function, std::function<void(bool has_reached)> done) = 0;
 };

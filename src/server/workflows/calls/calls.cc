@@ -32,7 +32,10 @@ Calls::Calls(Context& context, const Partitions& partitions, Pools& pools, Funct
       reach_(reach),
       errands_(errands),
       limits_(context, partitions, pools,
-              {.has_function = [this](Bytes id) { return route_for(id) != nullptr; },
+              {.has_function =
+                   [this](Limits::Waiter it) {
+                     return route_for(partitions_[it.shard]->table(), it.handle) != nullptr;
+                   },
                .on_admitted =
                    [this](Limits::Waiter it) {
                      stop_asking(it);
@@ -41,24 +44,31 @@ Calls::Calls(Context& context, const Partitions& partitions, Pools& pools, Funct
                .on_new_pool = std::move(on_new_pool)}) {}
 
 void Calls::set_functions(const std::vector<Function>& functions) {
-  bool has_other_prefixes = false;
+  routing_ = Routing(functions);
+  routed_.clear();
+  bool has_other_routes = false;
+  std::set<std::string> names;
   for (const Function& function : functions) {
-    const auto found = routes_.find(function.prefix);
+    const std::string& name = *names.insert(function.name()).first;
+    auto found = routes_.find(name);
     if (found == routes_.end()) {
-      routes_.emplace(function.prefix, Route{std::make_shared<Function>(function),
-                                             Lane(function, context_.options.name, pools_)});
+      found = routes_
+                  .emplace(name, Route{name, std::make_shared<Function>(function),
+                                       Lane(function, context_.options.name, pools_)})
+                  .first;
     } else if (Route& route = found->second; *route.function != function) {
-      has_other_prefixes |= route.function->is_paused != function.is_paused;
+      has_other_routes |=
+          route.function->is_paused != function.is_paused || route.function->share != function.share;
       route.function = std::make_shared<Function>(function);
       route.lane.set_concurrency(function.concurrency);
     }
+    if (!function.is_paused)
+      routed_[routing_.function_for(function.prefix, function.version)] = &found->second;
   }
   set_seats(seats_);
-  for (auto& [prefix, route] : routes_) {
-    const bool is_in_force = std::ranges::count(functions, prefix, &Function::prefix) > 0;
-    has_other_prefixes |= std::exchange(route.is_in_force, is_in_force) != is_in_force;
-  }
-  if (has_other_prefixes) route_again();
+  for (auto& [name, route] : routes_)
+    has_other_routes |= std::exchange(route.is_in_force, names.contains(name)) != names.contains(name);
+  if (has_other_routes) route_again();
   drop_unused_routes();
 }
 
@@ -89,7 +99,7 @@ void Calls::route_again() {
       Table& table = partitions_[queued.shard]->table();
       const Workflow& workflow = table.at(queued.handle);
       if (workflow.activity != Activity::kQueued) return true;
-      if (route_for(workflow.id()) == &each.second) return false;
+      if (route_for(table, queued.handle) == &each.second) return false;
       table.set_activity(queued.handle, Activity::kIdle);
       return true;
     });
@@ -107,34 +117,40 @@ void Calls::route_again() {
 
 void Calls::set_seats(size_t seats) {
   seats_ = seats;
-  for (auto& [prefix, route] : routes_) route.lane.set_seats(seats);
+  for (auto& [name, route] : routes_) route.lane.set_seats(seats);
 }
 
-Calls::Route* Calls::route_for(Bytes id) { return const_cast<Route*>(std::as_const(*this).route_for(id)); }
-
-// Of an ID's prefixes, the longest sorts last.
-const Calls::Route* Calls::route_for(Bytes id) const {
-  const auto longest = std::find_if(routes_.rbegin(), routes_.rend(), [&](const auto& it) {
-    return it.second.is_in_force && id.starts_with(it.first);
-  });
-  return longest == routes_.rend() || longest->second.function->is_paused ? nullptr : &longest->second;
+Calls::Route* Calls::route_for(const Table& table, Table::Handle handle) const {
+  if (needs_version(table, handle)) return nullptr;
+  const auto found = routed_.find(routing_.function_for(table.at(handle).id(), table.version(handle)));
+  return found == routed_.end() ? nullptr : found->second;
 }
 
-std::shared_ptr<const Function> Calls::function_of(Bytes id) const {
-  const Route* route = route_for(id);
-  return route != nullptr ? route->function : nullptr;
+bool Calls::needs_version(const Table& table, Table::Handle handle) const {
+  return table.version(handle).empty() && !routing_.draw(table.at(handle).id()).empty();
+}
+
+bool Calls::address(Call& call, const std::string& name) const {
+  const auto route = routes_.find(name);
+  if (route == routes_.end()) return false;
+  const auto routed = routed_.find(routing_.function_for(call.id, route->second.function->version));
+  if (routed == routed_.end() || routed->second != &route->second) return false;
+  call.function = route->second.function;
+  const Bytes drawn = routing_.draw(call.id);
+  const bool is_outdated = or_none(drawn) != or_none(call.function->version);
+  call.next_version = is_outdated && routing_.function_for(call.id, drawn) != nullptr ? or_none(drawn) : "";
+  return true;
 }
 
 Duration Calls::timeout_of(Bytes id) const {
-  const Route* route = route_for(id);
-  return route != nullptr ? route->function->timeout : context_.longest_timeout;
+  return routing_.longest_timeout(id).value_or(context_.longest_timeout);
 }
 
 void Calls::on_change(Partition& partition, Table::Handle handle, const client::Record& note) {
   Table& table = partition.table();
   const Workflow& workflow = table.at(handle);
   if (note.id.starts_with(kSuspendPrefix) && table.limit_wait(handle) != nullptr) {
-    if (Route* route = route_for(workflow.id())) route->late_starts.on_suspension(note.data, context_.now());
+    if (Route* route = route_for(table, handle)) route->late_starts.on_suspension(note.data, context_.now());
   }
   // A run suspends only on top of its history's last record, so it has seen every note before that one. But
   // it may be the run of a call that was given up. A further call now would keep two runs going for good.
@@ -148,15 +164,25 @@ void Calls::on_change(Partition& partition, Table::Handle handle, const client::
   if (workflow.phase == Phase::kRunning) {
     // An import may signal each workflow that it starts.
     const bool waits_to_start = workflow.is_new && note.id != kCancelId;
+    const bool has_moved = note.id.starts_with(kVersionPrefix);
+    if (has_moved && (workflow.activity == Activity::kQueued || workflow.activity == Activity::kPinning))
+      table.set_activity(handle, Activity::kIdle);
+    const bool is_asked =
+        note.id.starts_with(kRetryPrefix) || (has_moved && (!waits_to_start || workflow.failures > 0));
+    // A start without a nonce hands over a workflow that has begun.
+    const bool has_just_begun =
+        note.id == kStartId && needs_version(table, handle) && json::View::of(note.data)["nonce"].exists();
     enqueue(partition, handle,
-            note.id.starts_with(kRetryPrefix) ? Queue::kAsked
-            : waits_to_start                  ? Queue::kStarts
-                                              : Queue::kWoken);
+            is_asked         ? Queue::kAsked
+            : waits_to_start ? Queue::kStarts
+                             : Queue::kWoken,
+            has_just_begun ? note.seq : 0);
   }
   first_due_ms_ = std::min<uint64_t>(first_due_ms_, workflow.due_ms);
 }
 
 void Calls::enqueue_if_admitted(Partition& partition, Table::Handle handle) {
+  if (needs_version(partition.table(), handle)) return enqueue(partition, handle, Queue::kWoken);
   const Limits::Waiter waiter{partition.shard(), handle};
   if (!limits_.is_limited(waiter)) return warn_if_limit_stays_unset(waiter);
   if (limits_.admit(waiter)) enqueue(partition, handle, Queue::kAdmitted);
@@ -179,7 +205,7 @@ void Calls::warn_if_limit_stays_unset(Limits::Waiter waiter) {
 // A suspension names its call. Those of earlier releases' SDKs don't, but then an operator's word will do.
 void Calls::note_end_of_run(Table& table, Table::Handle handle, const client::Record& note) {
   const Workflow& workflow = table.at(handle);
-  Route* route = route_for(workflow.id());
+  Route* route = route_for(table, handle);
   if (route == nullptr) return;
   auto& calls = route->open;
   const auto is_current = [&](const auto& it) {
@@ -200,10 +226,10 @@ void Calls::close_finished_calls() {
   const Time now = context_.now();
   close_at_ = now + kAnswerGrace / 4;
   drop_unused_routes();
-  for (auto& [prefix, route] : routes_) {
+  for (auto& [name, route] : routes_) {
     std::vector<uint64_t> finished;
     std::vector<uint64_t> astray;
-    const bool has_runner = errands_.runner_for(prefix, 0).has_value();
+    const bool has_runner = errands_.runner_for(name, 0).has_value();
     for (auto& [number, open] : route.open) {
       const Partition* partition = partitions_[open.target.shard].get();
       const bool has_ended =
@@ -228,7 +254,7 @@ void Calls::close_finished_calls() {
 }
 
 // A note ends a failing workflow's backoff, but only an operator takes it out of the queue of retries.
-void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
+void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause, uint64_t start) {
   Table& table = partition.table();
   Workflow& workflow = table.at(handle);
   if (is_schedule(workflow.id())) return scheduler_.wake(workflow.id());
@@ -238,7 +264,11 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
                                                                         : cause;
   const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
                         workflow.queue != Queue::kAsked && (queue == Queue::kAsked || queue == Queue::kWoken);
-  Route* route = route_for(workflow.id());
+  if (workflow.activity == Activity::kIdle && needs_version(table, handle) &&
+      routed_.contains(routing_.function_for(workflow.id(), routing_.draw(workflow.id()))))
+    return pins_.add(partition, handle, start);
+  if (workflow.activity == Activity::kPinning) return;
+  Route* route = route_for(table, handle);
   if (route == nullptr) return void(++unrouted_);
   Lane& lane = route->lane;
   if (queue == Queue::kAsked) lane.throttle.end_pause();
@@ -250,7 +280,7 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause) {
 }
 
 void Calls::forget(ShardId shard) {
-  for (auto& [prefix, route] : routes_)
+  for (auto& [name, route] : routes_)
     route.lane.erase_if([&](const Lane::Queued& queued) { return queued.shard == shard; });
 }
 
@@ -275,8 +305,9 @@ Time Calls::poll(bool may_call) {
   if (now >= close_at_) close_finished_calls();
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
   if (now >= wall_timers_at_) fire_wall_timers();
+  if (may_call) pins_.begin_more();
   Time next = std::min(wall_timers_at_, limits_.poll());
-  for (auto& [prefix, route] : routes_) {
+  for (auto& [name, route] : routes_) {
     route.lane.report_demand(now);
     while (const auto queued = may_call ? route.lane.take(now) : std::nullopt) start(route, *queued);
     route.lane.report_demand(now);
@@ -347,7 +378,7 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
   Table& table = partitions_[queued.shard]->table();
   Workflow& workflow = table.at(queued.handle);
   if (workflow.activity != Activity::kQueued || workflow.queue != queued.queue ||
-      route_for(workflow.id()) != &route)
+      route_for(table, queued.handle) != &route)
     return;
   CHECK(workflow.phase < Phase::kLost);
   const Limits::Waiter waiter{queued.shard, queued.handle};
@@ -378,9 +409,9 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
             .queue = queued.queue,
             .permit = std::move(permit),
             .position = partitions_[queued.shard]->position(),
-            .runner = errands_.runner_for(route.function->prefix, number),
+            .runner = errands_.runner_for(route.name, number),
             .call = {.number = number,
-                     .function = route.function,
+                     .id = workflow.id(),
                      .attempt = workflow.failures + 1U,
                      .time_ms = time_ms,
                      .is_alone = has_suspects(queued.queue),
@@ -388,6 +419,8 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
                      .places = places,
                      .admitted = admitted,
                      .asks_for_report = asks_for_report}};
+  CHECK(address(open.call, route.name));
+  open.call.id = {};
   if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
     open.lingers_from = context_.now() + kTimeBeforeLingering;
   send(route, route.open.emplace_hint(route.open.end(), number, std::move(open))->second);
@@ -417,7 +450,7 @@ std::optional<Table::Handle> Calls::find(const Target& target, Activity activity
 void Calls::describe(Health& health) const {
   size_t queued = 0;
   size_t open = 0;
-  for (const auto& [prefix, route] : routes_) {
+  for (const auto& [name, route] : routes_) {
     queued += route.lane.backlog();
     open += route.open.size();
   }

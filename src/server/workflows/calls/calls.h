@@ -8,6 +8,7 @@
 #include "server/workflows/base/late_starts.h"
 #include "server/workflows/calls/inquiry.h"
 #include "server/workflows/calls/lane.h"
+#include "server/workflows/calls/pins.h"
 #include "server/workflows/limits/limits.h"
 #include "server/workflows/roster/errands.h"
 #include "server/workflows/tables/scheduler.h"
@@ -28,9 +29,9 @@ class Calls {
   // The dispatchers have changed, and one may have left calls open.
   void look_for_orphans() { limits_.orphans().read(); }
   Limits& limits() { return limits_; }
-  // Null if it has none, or that is paused.
-  std::shared_ptr<const Function> function_of(Bytes id) const;
-  // That of the workflow's function, or else the longest.
+  // Gives the call the function with this name. False if that doesn't serve its workflow's ID, or is paused.
+  bool address(Call& call, const std::string& name) const;
+  // The longest of the functions that the workflow may have, or else of all.
   Duration timeout_of(Bytes id) const;
   bool is_own(uint64_t call) const { return call > first_number_ && call <= first_number_ + calls_; }
   // Tells the others of the open calls that have places under a limit.
@@ -67,8 +68,9 @@ class Calls {
     std::unique_ptr<Inquiry> inquiry;
   };
 
-  // One prefix's. It outlasts its function for as long as that has calls.
+  // One function's. It outlasts that for as long as it has calls.
   struct Route {
+    std::string name;
     std::shared_ptr<const Function> function;
     Lane lane;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
@@ -83,11 +85,11 @@ class Calls {
   using Deadline = std::pair<Time, uint64_t>;
 
   // Null if it has none, or that is paused.
-  Route* route_for(Bytes id);
-  const Route* route_for(Bytes id) const;
+  Route* route_for(const Table& table, Table::Handle handle) const;
+  bool needs_version(const Table& table, Table::Handle handle) const;
   void drop_unused_routes();
   void route_again();
-  void enqueue(Partition& partition, Table::Handle handle, Queue cause);
+  void enqueue(Partition& partition, Table::Handle handle, Queue cause, uint64_t start = 0);
   void enqueue_if_admitted(Partition& partition, Table::Handle handle);
   void warn_if_limit_stays_unset(Limits::Waiter waiter);
   void note_end_of_run(Table& table, Table::Handle handle, const client::Record& note);
@@ -128,8 +130,13 @@ class Calls {
   Errands& errands_;
   Limits limits_;
   Scheduler scheduler_{context_};
-  std::map<std::string, Route> routes_;   // By prefix.
-  std::map<Deadline, Route*> deadlines_;  // Of the open calls.
+  Routing routing_;
+  Pins pins_{context_, partitions_, routing_, [this](Partition& partition, Table::Handle handle) {
+               enqueue(partition, handle, Queue::kWoken);
+             }};
+  std::map<std::string, Route> routes_;       // By name.
+  std::map<const Function*, Route*> routed_;  // By the routing's functions, unless they are paused.
+  std::map<Deadline, Route*> deadlines_;      // Of the open calls.
   std::map<Limits::Waiter, std::pair<Lane*, Queue>>
       asking_;                            // Each keeps a place while it asks for a permit.
   std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.

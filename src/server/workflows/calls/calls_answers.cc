@@ -53,7 +53,7 @@ void Calls::time_out(Route& route, uint64_t number) {
   Open& open = route.open.at(number);
   const bool is_over = open.over_since != kNever;
   if (!open.doubtful) {
-    if (!open.runner) reach_.note_call(route.function->prefix, is_over);
+    if (!open.runner) reach_.note_call(route.name, is_over);
     hang_up(open, number);
   }
   if (is_over) return on_answer(route, number, {Answer::Kind::kDone});
@@ -72,7 +72,7 @@ void Calls::hang_up(Open& open, uint64_t number) {
 void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
   const Time now = context_.now();
   Open& open = route.open.at(number);
-  if (!open.runner) reach_.note_call(route.function->prefix, answer.has_come_over_http());
+  if (!open.runner) reach_.note_call(route.name, answer.has_come_over_http());
   route.lane.throttle.pause_until(now + std::min(answer.retry_after, kLongestPause));
   const bool seems_done = answer.kind == Answer::Kind::kDone;
   if (seems_done) route.has_old_handler = answer.source == Source::kUnmarked;
@@ -229,6 +229,10 @@ bool Calls::takes_for_overload(Route& route, const Open& open, const Workflow* w
 void Calls::requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer) {
   Table& table = partitions_[open.target.shard]->table();
   Workflow& workflow = table.at(handle);
+  if (const Route* route = route_for(table, handle); route == nullptr || &route->lane != &lane) {
+    table.set_activity(handle, Activity::kIdle);
+    return enqueue(*partitions_[open.target.shard], handle, Queue::kWoken);
+  }
   table.set_activity(handle, Activity::kQueued);
   workflow.queue = answer.kind == Answer::Kind::kSuspect ? queue_of_suspect(answer) : open.queue;
   if (open.permit && !is_slow(workflow.queue))

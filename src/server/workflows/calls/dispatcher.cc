@@ -16,6 +16,9 @@ void Dispatcher::set_functions(const std::vector<Function>& functions, uint64_t 
   functions_as_of_ = as_of;
   if (functions == functions_) return;
   if (!std::exchange(functions_, functions)) ask_for_version();
+  // Its next saved table must have the workflows' versions.
+  if (roster_ && std::ranges::any_of(functions, [](const Function& it) { return !it.version.empty(); }))
+    context_.version = std::max(context_.version, kThirdClusterVersion);
   calls_.set_functions(functions);
   function_reach_.set_functions(functions);
   if (roster_) roster_->note_new_pools();
@@ -163,8 +166,10 @@ size_t Dispatcher::count(Phase phase) const {
 
 void Dispatcher::describe(Beat& beat) {
   beat.counts = {count(Phase::kRunning), count(Phase::kWaiting), count(Phase::kRetrying)};
-  for (const Function& function : *functions_)
-    (function.is_paused ? beat.paused : beat.functions).push_back(function.prefix);
+  for (const Function& function : *functions_) {
+    std::vector<std::string>& prefixes = function.is_paused ? beat.paused : beat.functions;
+    if (std::ranges::count(prefixes, function.prefix) == 0) prefixes.push_back(function.prefix);
+  }
   function_reach_.describe(beat);
   beat.boot = context_.boot;
   beat.runs_errands = errand_runner_.is_busy();

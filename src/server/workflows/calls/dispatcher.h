@@ -60,7 +60,8 @@ class Dispatcher final : Partition::Listener {
   std::optional<Roster> roster_;
   ErrandPost post_{context_, layout_, std::bind_front(&Dispatcher::on_letter, this)};
   Errands errands_{context_, post_, function_reach_, roster_};
-  ErrandRunner errand_runner_{context_, post_, [this](Bytes id) { return calls_.function_of(id); }};
+  ErrandRunner errand_runner_{
+      context_, post_, [this](Call& call, const std::string& name) { return calls_.address(call, name); }};
   Calls calls_{context_, partitions_,
                pools_,   function_reach_,
                errands_, [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};

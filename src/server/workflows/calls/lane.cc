@@ -8,7 +8,7 @@ namespace {
 // Later suspects have another cause.
 constexpr Duration kGroupMemory = 1s;
 constexpr Duration kCrashMemory = 1h;
-// A function's prefix follows these in the names of its pools.
+// A function's name follows these in the names of its pools.
 constexpr Bytes kPlaces = "calls/";
 constexpr Bytes kSuspectsPlace = "alone/";
 constexpr Bytes kLingerersMark = "lingering/";
@@ -18,14 +18,14 @@ constexpr Bytes kLingerersMark = "lingering/";
 Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
     : throttle(function.concurrency),
       concurrency_(function.concurrency),
-      places_(pools.try_emplace(text(kPlaces, function.prefix), own_name, concurrency_).first->second),
-      suspects_place_(pools.try_emplace(text(kSuspectsPlace, function.prefix), own_name, 1).first->second),
+      places_(pools.try_emplace(text(kPlaces, function.name()), own_name, concurrency_).first->second),
+      suspects_place_(pools.try_emplace(text(kSuspectsPlace, function.name()), own_name, 1).first->second),
       lingerers_mark_(
-          pools.try_emplace(text(kLingerersMark, function.prefix), own_name, 1, Pool::Idle::kFreed)
+          pools.try_emplace(text(kLingerersMark, function.name()), own_name, 1, Pool::Idle::kFreed)
               .first->second) {}
 
-void Lane::remove_pools(const std::string& prefix, Pools& pools) {
-  for (const Bytes kind : {kPlaces, kSuspectsPlace, kLingerersMark}) pools.erase(text(kind, prefix));
+void Lane::remove_pools(const std::string& name, Pools& pools) {
+  for (const Bytes kind : {kPlaces, kSuspectsPlace, kLingerersMark}) pools.erase(text(kind, name));
 }
 
 void Lane::set_concurrency(size_t concurrency) {

@@ -22,7 +22,7 @@ class Lane {
   Lane(const Function& function, const std::string& own_name, Pools& pools);
 
   // Only a lane that is about to go may outlive this.
-  static void remove_pools(const std::string& prefix, Pools& pools);
+  static void remove_pools(const std::string& name, Pools& pools);
 
   void set_seats(size_t seats) { seats_ = seats; }
   // It also forgets the platform's refusals.

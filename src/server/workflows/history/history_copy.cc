@@ -51,7 +51,8 @@ class Copier {
         began_(start.seq),
         has_past_(start.id != kInputId || !start.packed_also.empty()),
         round_prefix_(start.id == kInputId ? "" : text(start_["round"].count(), '/')),
-        life_(start_["key"].text()) {
+        life_(start_["key"].text()),
+        traits_(Traits::parse(start.data)) {
     start_["keys"].for_each_member(
         [&](const View& step_id, const View& key) { inherited_keys_[step_id.text()] = key.text(); });
     for (const Record& record : round) {
@@ -94,6 +95,7 @@ class Copier {
                         {"start/", "refused/", "moved/"}))
       reached_out_ = std::min(reached_out_, record.seq);
     if (name.starts_with("alarm/")) alarms_.emplace(name, record.seq);
+    if (const std::string version = version_of(record); !version.empty()) traits_.version = version;
     was_cancelled_ |= name == kCancelId;
     own_.push_back({name, &record});
   }
@@ -229,7 +231,8 @@ class Copier {
       listed += text(listed.empty() ? "" : ",", json::quoted(step_id), ':', json::quoted(key));
     constexpr std::array<Bytes, 5> kInherited{"value", "name", "key", "fair_key", "labels"};
     const auto is_inherited = [&](Bytes name) { return std::ranges::count(kInherited, name) > 0; };
-    return text('{', kStartFormatField, members_of(start_, is_inherited), R"(,"keys":{)", listed, '}',
+    return text('{', kStartFormatField, members_of(start_, is_inherited), field("version", traits_.version),
+                R"(,"keys":{)", listed, '}',
                 first_use == UINT64_MAX ? "" : text(R"(,"keys_after":)", first_use), '}');
   }
 
@@ -292,7 +295,7 @@ class Copier {
       place_if_copied(own);
       if (placed_.size() + kAddedRecords > kMaxAppendRecords) return too_long_to_copy();
     }
-    const std::string traits = Traits::parse(start_.spelling()).fields();
+    const std::string traits = traits_.fields();
     HistoryCopy copy{std::string(from_->name),
                      {{std::string(kInputId), input()},
                       {std::string(kStartId), text(R"({"nonce":"restart")", traits, '}')}}};
@@ -308,6 +311,7 @@ class Copier {
   const bool has_past_;   // It is a checkpoint, or a child's input, which has its parent's tag too.
   const std::string round_prefix_;
   const std::string life_;
+  Traits traits_;
   std::map<std::string, std::string> inherited_keys_;  // By the IDs of their steps' records.
   std::vector<const Record*> records_;                 // Those before the result.
   std::vector<NamedRecord> own_;

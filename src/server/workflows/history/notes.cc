@@ -64,17 +64,20 @@ Suspension Suspension::parse(Bytes data) {
   json::View until_wall;
   json::View limit;
   json::View places;
+  json::View version;
   const bool sound =
       json::View::of(data).for_each_member([&](const json::View& name, const json::View& value) {
         if (name.spelling() == R"("until")") until = value;
         if (name.spelling() == R"("until_wall")") until_wall = value;
         if (name.spelling() == R"("limit")") limit = value;
         if (name.spelling() == R"("places")") places = value;
+        if (name.spelling() == R"("version")") version = value;
       });
   if (!sound) return {.until_ms = 0};
   return {until.exists() && !until.is_null() ? number_in(until, Workflow::kNoTime) : Workflow::kNoTime,
           until_wall.number() ? number_in(until_wall, Workflow::kNoTime) : Workflow::kNoTime,
-          limit.text().substr(0, kMaxTagBytes), std::max<uint16_t>(number_in(places, kMostPlaces), 1)};
+          limit.text().substr(0, kMaxTagBytes), std::max<uint16_t>(number_in(places, kMostPlaces), 1),
+          version_in(version)};
 }
 
 FailedCall FailedCall::parse(Bytes data) {
@@ -124,6 +127,12 @@ Phase phase_after(Bytes note_id) {
   if (note_id.starts_with(kSuspendPrefix)) return Phase::kWaiting;
   return note_id.starts_with(kFailurePrefix) ? Phase::kRetrying : Phase::kRunning;
 }
+
+std::string version_of(const client::Record& note) {
+  return note.id.starts_with(kVersionPrefix) ? version_in(json::View::of(note.data)["version"]) : "";
+}
+
+std::string version_data(Bytes version) { return text(R"({"version":)", json::quoted(version), '}'); }
 
 std::string gone_data(Bytes id, uint64_t started) {
   return text(R"({"id":)", json::quoted(id), R"(,"started":)", started, '}');
@@ -216,6 +225,7 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     if (!suspension.limit.empty())
       table.set_limit_wait(*handle,
                            {{LimitName::of(suspension.limit, table.hasher()), note.seq, suspension.places}});
+    if (!suspension.version.empty()) table.set_version(*handle, suspension.version);
     workflow.failures = 0;
     workflow.is_new = false;
   } else if (note.id.starts_with(kFailurePrefix)) {
@@ -223,6 +233,7 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     table.set_phase(*handle, Phase::kRetrying);
     table.set_timer(*handle, retry_at_ms(note.time_ms, workflow.failures, note.seq));
   } else {
+    if (const std::string version = version_of(note); !version.empty()) table.set_version(*handle, version);
     make_running(table, *handle);
   }
   return handle;

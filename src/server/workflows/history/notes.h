@@ -21,6 +21,8 @@ inline constexpr Bytes kFailurePrefix = "workflow/failure/";
 // The number of the record before it follows, so that the note can be found after an erasure.
 inline constexpr Bytes kFailureAfterPrefix = "workflow/failure/after/";
 inline constexpr Bytes kRetryPrefix = "workflow/retry/";
+// From here on, the function with its `version` serves the workflow.
+inline constexpr Bytes kVersionPrefix = "workflow/version/";
 // To a parent: its child's outcome.
 inline constexpr Bytes kChildPrefix = "workflow/child/";
 // To a parent: its child's history is gone.
@@ -64,6 +66,7 @@ struct Suspension {
   uint64_t until_wall_ms = Workflow::kNoTime;
   std::string limit;    // If any steps wait for one,
   uint16_t places = 0;  // and how many they are.
+  std::string version;  // If the history has another than the call had.
 };
 
 struct FailedCall {
@@ -88,8 +91,11 @@ Phase phase_after(Bytes note_id);
 // A workflow that only fails and is retried counts as idle.
 inline bool shows_activity(Bytes note_id) {
   return !note_id.starts_with(kFailurePrefix) && !note_id.starts_with(kRetryPrefix) &&
-         !note_id.starts_with(kRevokedPrefix);
+         !note_id.starts_with(kRevokedPrefix) && !note_id.starts_with(kVersionPrefix);
 }
+// Empty unless it is a sound note of a version.
+std::string version_of(const client::Record& note);
+std::string version_data(Bytes version);
 std::string gone_data(Bytes id, uint64_t started);
 
 // When to call again. `salt` spreads the retries of workflows that failed together.

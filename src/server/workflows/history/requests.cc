@@ -208,6 +208,17 @@ void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done) {
   });
 }
 
+void move_workflow(Log& log, const Addressee& to, Bytes version, const Callback<bool>& done) {
+  log.append_one({.tag = to.id,
+                  .data = version_data(version),
+                  .id = text(kVersionPrefix, to.upto.value_or(0), '/', version),
+                  .passed = to.passed,
+                  .hold = Hold::kHoldIfNew},
+                 [done](const Reply<client::Appended>& reply) {
+                   reply || is_too_late(reply.error()) ? done(reply.ok()) : done(reply.error());
+                 });
+}
+
 void abandon_claims_and_retry(Log& log, const Addressee& to, const Callback<bool>& done) {
   read_summary(log, to.id, Detail::kRow, [=, &log](const Reply<Summary>& summary) {
     if (!summary) return done(summary.error());

@@ -42,7 +42,10 @@ void cancel_workflow(Log& log, const Addressee& to, std::string_view reason, Can
 void close_signals(Log& log, const Addressee& to, const Callback<bool>& done);
 // Has its function called now. The value is false if it has ended.
 void retry_workflow(Log& log, const Addressee& to, const Callback<bool>& done);
-// The same, after it has abandoned the claims at which the workflow halts, if any.
+// The function with that version serves it from its next call on. `upto` is its last record, as the caller
+// has read it. The value is false if it has ended.
+void move_workflow(Log& log, const Addressee& to, std::string_view version, const Callback<bool>& done);
+// The same as a retry, after it has abandoned the claims at which the workflow halts, if any.
 void abandon_claims_and_retry(Log& log, const Addressee& to, const Callback<bool>& done);
 
 }  // namespace metalog::dispatcher

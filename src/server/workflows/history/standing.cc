@@ -15,9 +15,17 @@ using State = Standing::State;
 constexpr uint32_t kPageRecords = 1024;
 
 bool is_systems_note(Bytes id) {
-  constexpr std::array kPrefixes{kSuspendPrefix, kFailurePrefix, kRetryPrefix, kChildPrefix, kLostPrefix};
+  constexpr std::array kPrefixes{kSuspendPrefix, kFailurePrefix, kRetryPrefix,
+                                 kChildPrefix,   kLostPrefix,    kVersionPrefix};
   return id == kStartId || id == kCancelId ||
          std::ranges::any_of(kPrefixes, [&](Bytes prefix) { return id.starts_with(prefix); });
+}
+
+// Users may append records of their own too.
+bool is_left_by_a_run(Bytes id) {
+  constexpr std::array<Bytes, 6> kPrefixes{kSuspendPrefix, kClaimPrefix, kStepPrefix,
+                                           "start/",       "sleep/",     "deadline/"};
+  return std::ranges::any_of(kPrefixes, [&](Bytes prefix) { return without_round(id).starts_with(prefix); });
 }
 
 class Search : public std::enable_shared_from_this<Search> {
@@ -37,6 +45,8 @@ class Search : public std::enable_shared_from_this<Search> {
     for (const client::Record& record : page) {
       standing_.last = std::max(standing_.last, record.seq);
       take_child(record);
+      standing_.has_run |=
+          record.tag == id_ ? is_left_by_a_run(record.id) : record.id.starts_with(wire::kSignalPrefix);
       if (record.tag != id_) continue;
       if (record.id == wire::kResultId) {
         standing_.result = record.seq;
@@ -69,6 +79,7 @@ class Search : public std::enable_shared_from_this<Search> {
   void take_note(const client::Record& note) {
     const Phase phase = phase_after(note.id);
     if (is_systems_note(note.id)) standing_.evidence = note.seq;
+    if (standing_.traits.version.empty()) standing_.traits.version = version_of(note);
     if (note.id == kStartId) {
       standing_.start = note.seq;
       starts_tags_ = note.packed_also;
@@ -90,7 +101,8 @@ class Search : public std::enable_shared_from_this<Search> {
     const auto round = json::View::of(record.data);
     if (record.id != kInputId) take_untaken(record, round["backlog"]["count"]);
     standing_.round = record.seq;
-    standing_.traits = Traits::parse(record.data);
+    const Traits later = std::exchange(standing_.traits, Traits::parse(record.data));
+    if (!later.version.empty()) standing_.traits.version = later.version;
     standing_.checkpointed = record.id != kInputId;
     standing_.dispatched |= round["started"].exists();
     standing_.was_cancelled = standing_.checkpointed &&

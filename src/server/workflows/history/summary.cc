@@ -172,6 +172,11 @@ void Summarizer::take_result(const client::Record& record) {
 void Summarizer::take_note(const client::Record& note) {
   const Phase phase = phase_after(note.id);
   summary_.is_dispatched |= note.id == kStartId || phase != Phase::kRunning;
+  if (const std::string version = version_of(note);
+      !version.empty() && note.seq > needs_after_ && summary_.version_seq == 0) {
+    summary_.traits.version = version;
+    summary_.version_seq = note.seq;
+  }
   summary_.stops_steps |= note.id == kStopStepsId;
   summary_.has_closed_signals |= note.id == kClosedId;
   if (note.id == kCancelId) {
@@ -203,7 +208,8 @@ void Summarizer::take_round(const client::Record& record) {
     return;
   summary_.has_begun = true;
   summary_.input = round["value"].spelling();
-  summary_.traits = Traits::parse(record.data);
+  const Traits later = std::exchange(summary_.traits, Traits::parse(record.data));
+  if (summary_.version_seq != 0) summary_.traits.version = later.version;
   summary_.is_dispatched |= record.id != kInputId && round["started"].exists();
   // A workflow that its own process runs waits without a note.
   if (!summary_.is_dispatched && summary_.phase != Phase::kEnded) summary_.active_ms = newest_ms_;

@@ -34,7 +34,8 @@ struct Summary {
   Phase phase = Phase::kRunning;
   uint64_t active_ms = 0;  // When it last did more than fail.
   Traits traits;
-  std::string input;  // As it is spelled. After a checkpoint, its state.
+  uint64_t version_seq = 0;  // If a note gives its version.
+  std::string input;         // As it is spelled. After a checkpoint, its state.
   // The names of this round's recorded steps, oldest first. Of very many, the newest.
   std::deque<std::string> steps;
 

@@ -54,6 +54,7 @@ void Table::erase(Handle handle) {
   set_timer(handle, Workflow::kNoTime);
   set_activity(handle, Activity::kIdle);
   set_parents(handle, {});
+  set_version(handle, {});
   fair_keys_.erase(handle);
   labels_.erase(handle);
   limit_waits_.erase(handle);
@@ -95,6 +96,20 @@ LabelHashes Table::labels(Handle handle) const {
 
 void Table::set_labels(Handle handle, const LabelHashes& hashes) {
   hashes[0] == 0 ? void(labels_.erase(handle)) : void(labels_[handle] = hashes);
+}
+
+Bytes Table::version(Handle handle) const {
+  const auto found = versions_.find(handle);
+  return found == versions_.end() ? Bytes() : found->second->first;
+}
+
+void Table::set_version(Handle handle, Bytes version) {
+  if (version == this->version(handle)) return;
+  if (const auto old = versions_.find(handle); old != versions_.end()) {
+    if (--old->second->second == 0) version_uses_.erase(old->second);
+    versions_.erase(old);
+  }
+  if (!version.empty()) ++(versions_[handle] = version_uses_.emplace(version, 0).first)->second;
 }
 
 const LimitWait* Table::limit_wait(Handle handle) const {
@@ -183,6 +198,7 @@ size_t Table::memory_bytes() const {
          fair_keys_.bucket_count() * sizeof(decltype(fair_keys_)::value_type) +
          labels_.bucket_count() * sizeof(decltype(labels_)::value_type) +
          limit_waits_.bucket_count() * sizeof(decltype(limit_waits_)::value_type) +
+         versions_.bucket_count() * sizeof(decltype(versions_)::value_type) +
          by_key_.bucket_count() * (sizeof(Handle) + 1) + timers_.capacity() * sizeof(Handle);
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -34,6 +35,7 @@ enum class Activity : uint8_t {
   kSuspended,  // Since the call began, which is still open.
   kAnswered,   // The log has yet to show whether the answer is true.
   kDropping,   // It is lost.
+  kPinning,    // It is being given a version.
 };
 
 // A function's queues, which take turns.
@@ -132,6 +134,9 @@ class Table {
   LabelHashes labels(Handle handle) const;
   void set_labels(Handle handle, const LabelHashes& hashes);
   const auto& labelled() const { return labels_; }
+  // Empty if it has none yet.
+  Bytes version(Handle handle) const;
+  void set_version(Handle handle, Bytes version);
   // Null if it has none, or if the handle names no workflow.
   const LimitWait* limit_wait(Handle handle) const;
   bool has_limit_waits() const { return !limit_waits_.empty(); }
@@ -203,6 +208,9 @@ class Table {
   boost::unordered_flat_map<Handle, uint32_t> fair_keys_;
   boost::unordered_flat_map<Handle, LabelHashes> labels_;
   boost::unordered_flat_map<Handle, LimitWait> limit_waits_;
+  using VersionUses = std::map<std::string, size_t, std::less<>>;
+  VersionUses version_uses_;
+  boost::unordered_flat_map<Handle, VersionUses::iterator> versions_;
   std::array<size_t, kPhases> counts_{};
   size_t active_ = 0;
   size_t allocated_bytes_ = 0;

@@ -1,13 +1,13 @@
 #include "server/workflows/history/traits.h"
 
 #include "client/json/answers.h"
-#include "common/base/json_view.h"
 #include "common/base/text.h"
 
 namespace metalog::dispatcher {
 namespace {
 
 constexpr size_t kMostTextBytes = 255;
+constexpr size_t kMostVersionBytes = 64;
 
 uint32_t nonzero_hash(const TagHasher& hasher, Bytes content) {
   return std::max(static_cast<uint32_t>(hasher(content).high), 1U);
@@ -15,10 +15,26 @@ uint32_t nonzero_hash(const TagHasher& hasher, Bytes content) {
 
 }  // namespace
 
+std::optional<std::string> broken_version(Bytes version) {
+  const auto is_allowed = [](char it) {
+    return (it >= '0' && it <= '9') || (it >= 'a' && it <= 'z') || (it >= 'A' && it <= 'Z') ||
+           Bytes("._+-").find(it) != Bytes::npos;
+  };
+  if (!version.empty() && version.size() <= kMostVersionBytes && std::ranges::all_of(version, is_allowed))
+    return std::nullopt;
+  return text("a version is 1 to ", kMostVersionBytes, " letters, digits and signs of ._+-");
+}
+
+std::string version_in(const json::View& value) {
+  std::string version = value.text();
+  return version.empty() || broken_version(version) ? "" : version;
+}
+
 Traits Traits::parse(Bytes data) {
   Traits traits;
   json::View::of(data).for_each_member([&](const json::View& field, const json::View& content) {
     if (field.spelling() == R"("fair_key")") std::ignore = traits.set_fair_key(content.text());
+    if (field.spelling() == R"("version")") traits.version = version_in(content);
     if (field.spelling() != R"("labels")") return;
     content.for_each_member([&](const json::View& name, const json::View& value) {
       std::ignore = traits.add_label(name.text() + '=' + value.text());
@@ -46,11 +62,13 @@ std::optional<std::string> Traits::set_fair_key(Bytes key) {
 
 std::string Traits::fields() const {
   return (fair_key.empty() ? "" : R"(,"fair_key":)" + json::quoted(fair_key)) +
-         (labels.empty() ? "" : R"(,"labels":)" + json_of(labels));
+         (labels.empty() ? "" : R"(,"labels":)" + json_of(labels)) +
+         (version.empty() ? "" : R"(,"version":)" + json::quoted(version));
 }
 
 void Traits::store(Table& table, Table::Handle handle) const {
   table.set_fair_key(handle, fair_key.empty() ? 0 : nonzero_hash(table.hasher(), fair_key));
+  table.set_version(handle, version);
   table.set_labels(handle, hashes_of(labels, table.hasher()));
 }
 

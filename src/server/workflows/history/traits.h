@@ -1,14 +1,24 @@
 // What a workflow is given at its start, beside its input: a key by which it takes turns with others, and
-// labels by which it is found. Its start note, its input and its checkpoints all have them.
+// labels by which it is found. Its start note, its input and its checkpoints all have them. A checkpoint, and
+// a restart's copy, may also have a version.
 #pragma once
 
 #include <map>
 
+#include "common/base/json_view.h"
 #include "server/workflows/history/table.h"
 
 namespace metalog::dispatcher {
 
 using Labels = std::map<std::string, std::string>;
+
+// The version of a workflow that stays with a function which has none.
+inline constexpr Bytes kNoVersion = "none";
+constexpr Bytes or_none(Bytes version) { return version.empty() ? kNoVersion : version; }
+// What is wrong with a version's name, if anything is.
+std::optional<std::string> broken_version(Bytes version);
+// Empty unless it is a sound name.
+std::string version_in(const json::View& value);
 
 struct Traits {
   // From a record's data. It ignores what is past the limits.
@@ -24,6 +34,7 @@ struct Traits {
 
   std::string fair_key;
   Labels labels;
+  std::string version;
 };
 
 std::string json_of(const Labels& labels);

@@ -106,7 +106,7 @@ uint32_t Limits::places_wanted(Waiter waiter, const Gate& gate) const {
   const Table& table = partitions_[waiter.shard]->table();
   const LimitWait& wait = *table.limit_wait(waiter.handle);
   const Workflow& workflow = table.at(waiter.handle);
-  const bool can_be_called = workflow.phase < Phase::kLost && hooks_.has_function(workflow.id());
+  const bool can_be_called = workflow.phase < Phase::kLost && hooks_.has_function(waiter);
   return can_be_called && key_of(rule->limit, wait.name) == gate.key ? wait.places : 0;
 }
 

@@ -49,7 +49,7 @@ class Limits {
   };
 
   struct Hooks {
-    std::function<bool(Bytes id)> has_function;
+    std::function<bool(Waiter)> has_function;
     std::function<void(Waiter)> on_admitted;
     std::function<void(const std::string& name, Pool&)> on_new_pool;
   };

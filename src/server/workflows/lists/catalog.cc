@@ -3,6 +3,7 @@
 #include "common/base/json_view.h"
 #include "server/workflows/base/fan_out.h"
 #include "server/workflows/history/standing.h"
+#include "server/workflows/roster/routing.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -82,7 +83,7 @@ void Catalog::date_idle_time(uint64_t after) {
 
 void Catalog::scan_tables() {
   lowest_.clear();
-  page_ = {.idle_since_ms = current_->query.idle_since_ms};
+  page_ = {.routing = current_->query.routing, .idle_since_ms = current_->query.idle_since_ms};
   slice_.reset();
   const std::optional<uint64_t> slice = slice_of(current_->query.cursor);
   const auto load = [this, slice](size_t index, const FanOut::Finish& loaded) {
@@ -112,7 +113,7 @@ void Catalog::scan(const NoteReader& reader) {
     if (!phases.at(static_cast<size_t>(workflow.phase)) || workflow.failures < least_failures ||
         workflow.active_s > query.idle_since_ms / 1000 || workflow.started > last_start)
       return;
-    if (may_be_on_page(workflow.id())) put_on_page(workflow.id(), workflow.started);
+    if (may_be_on_page(workflow.id())) put_on_page(workflow.id(), workflow.started, table.version(handle));
   };
   if (query.labels.empty()) return table.for_each(consider);
   const LabelHashes wanted = hashes_of(query.labels, layout_.hasher);
@@ -133,7 +134,8 @@ void Catalog::walk_held_tags() {
 // Only a start gives labels, and a start is a note.
 void Catalog::go_on_to_unnoted() {
   const Query& query = current_->query;
-  const bool may_want = query.wants(Phase::kSelfRun) && query.labels.empty() && !query.wants_schedules;
+  const bool may_want = query.wants(Phase::kSelfRun) && query.labels.empty() && !query.wants_schedules &&
+                        query.wants_version("");
   may_want && !walk_ && page_.cursor.empty() ? walk_slice(0) : finish(page_);
 }
 
@@ -166,7 +168,7 @@ void Catalog::check_held(const client::HeldTag& held) {
       *std::ranges::find(readers_, layout_.note_tags.at(layout_.home_of(tag)), &NoteReader::note_tag);
   if (!reader.has_met_gap() && reader.table().find(tag)) return;
   if (reader.is_whole()) return check_unnoted(held);
-  is_schedule(tag) ? put_on_page(tag, 0) : check_standing(tag);
+  is_schedule(tag) ? put_on_page(tag, 0, "") : check_standing(tag);
 }
 
 // Most are keys, queues and the like, which may be long. A workflow has its input, or else has given up all
@@ -200,7 +202,7 @@ void Catalog::check_standing(const std::string& tag) {
       if (standing->state == Standing::State::kLive && (standing->dispatched || standing->is_self_run()) &&
           query.wants(standing->dispatched ? standing->phase.value_or(Phase::kRunning) : Phase::kSelfRun) &&
           std::ranges::includes(standing->traits.labels, query.labels) && may_be_on_page(tag))
-        put_on_page(tag, standing->round);
+        put_on_page(tag, standing->round, standing->traits.version);
       checked({});
     });
   });
@@ -214,8 +216,16 @@ bool Catalog::may_be_on_page(Bytes id) const {
          query.wants_id(id);
 }
 
-void Catalog::put_on_page(Bytes id, uint64_t begun_by) {
-  const Candidate candidate{.id = std::string(id), .may_be_later = begun_by > current_->query.upto};
+void Catalog::put_on_page(Bytes id, uint64_t begun_by, Bytes version) {
+  const Query& query = current_->query;
+  if (!query.wants_version(version)) return;
+  if (query.wants_counts) {
+    const Function* function = query.routing->function_for(id, version);
+    return void(++page_.counts[{function != nullptr ? function->prefix : query.prefix,
+                                std::string(or_none(version))}]);
+  }
+  const Candidate candidate{
+      .id = std::string(id), .may_be_later = begun_by > query.upto, .version = std::string(version)};
   if (slice_) return void(unnoted_.emplace(layout_.hasher(id).high, candidate));
   lowest_.size() > current_->query.limit ? void(std::ranges::pop_heap(lowest_, {}, &Candidate::id))
                                          : void(lowest_.emplace_back());
@@ -231,7 +241,8 @@ void Catalog::finish_page(const std::optional<client::Error>& error) {
     page_.cursor = lowest_.back().id;
   }
   page_.found = std::exchange(lowest_, {});
-  if (current_->query.action == BulkAction::kNone) return go_on_to_unnoted();
+  if (current_->query.action == BulkAction::kNone || !current_->query.move_to.empty())
+    return go_on_to_unnoted();
   recent_.read(layout_.note_tags, current_->query.upto, [this](const auto& failure) {
     if (failure) return finish(*failure);
     recent_.add_to(page_, current_->query);

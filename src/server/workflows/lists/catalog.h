@@ -46,7 +46,7 @@ class Catalog {
   void check_unnoted(const client::HeldTag& held);
   void check_standing(const std::string& tag);
   bool may_be_on_page(Bytes id) const;
-  void put_on_page(Bytes id, uint64_t begun_by);
+  void put_on_page(Bytes id, uint64_t begun_by, Bytes version);
   void finish_page(const std::optional<client::Error>& error);
   void go_on_to_unnoted();
   void answer(const Reply<Candidates>& reply);

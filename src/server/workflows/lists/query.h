@@ -15,6 +15,8 @@ inline constexpr std::array<Bytes, 8> kListedStates{"running",   "waiting", "ret
 // What a bulk call does with the workflows that match.
 enum class BulkAction : uint8_t { kNone, kRetry, kCancel };
 
+class Routing;
+
 struct Query {
   bool wants_ended() const {
     return std::ranges::any_of(kOutcomes, [&](Outcome it) { return wants(it); });
@@ -27,6 +29,7 @@ struct Query {
     return state.empty() || state == name_of(phase) || (wants_halted() && phase != Phase::kWaiting);
   }
   bool wants_halted() const { return state == "halted"; }
+  bool wants_version(Bytes given) const { return version.empty() || version == or_none(given); }
   bool wants_id(Bytes id) const {
     return id.starts_with(prefix) && (!ids || ids->contains(id)) && is_schedule(id) == wants_schedules &&
            std::ranges::any_of(readable, [&](Bytes it) { return id.starts_with(it); });
@@ -39,6 +42,10 @@ struct Query {
   std::shared_ptr<const std::set<std::string, std::less<>>> ids;  // If it is given, no other matches.
   std::string state;  // One of kListedStates, or empty for all that haven't ended.
   Labels labels;
+  std::string version;
+  std::string move_to;
+  bool wants_counts = false;               // In place of candidates.
+  std::shared_ptr<const Routing> routing;  // Those two need it.
   uint64_t idle_since_ms = UINT64_MAX;
   uint64_t idle_for_ms = 0;  // For a bulk call, whose idle times count up to its date.
   // A bulk call's date. A workflow must have matched then too.
@@ -54,6 +61,9 @@ struct Query {
 
 // What the tables or the index say. The workflows' own records have the last word.
 struct Candidates {
+  // By their function's prefix and version. If no function has their version, the prefix is the query's.
+  using Counts = std::map<std::pair<std::string, std::string>, uint64_t>;
+
   struct Candidate {
     std::string id;
     uint64_t result_seq = 0;
@@ -62,12 +72,15 @@ struct Candidates {
     bool was_reached = false;
     // It may have begun after that date. Once its start is trimmed, a checkpoint stands in for that.
     bool may_be_later = false;
+    std::string version;
   };
 
   std::vector<Candidate> found;
-  std::string cursor;                   // Empty after the last page.
-  uint64_t idle_since_ms = UINT64_MAX;  // By a bulk call's date.
-  bool are_by_label = true;             // If not, they may have any labels.
+  Counts counts;
+  std::shared_ptr<const Routing> routing;  // The query's.
+  std::string cursor;                      // Empty after the last page.
+  uint64_t idle_since_ms = UINT64_MAX;     // By a bulk call's date.
+  bool are_by_label = true;                // If not, they may have any labels.
 };
 
 // Reads the index of outcomes or the notes, newest first. The work is bounded, so a page may be short.

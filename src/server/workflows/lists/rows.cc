@@ -2,6 +2,7 @@
 
 #include "server/workflows/base/fan_out.h"
 #include "server/workflows/history/request_parts.h"
+#include "server/workflows/roster/routing.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -17,8 +18,15 @@ bool matches(const Query& query, const Candidates::Candidate& candidate, const S
   // A long workflow's input is trimmed as soon as it ends. Then the index's hashes must do for its labels.
   const bool has_labels = summary.has_begun ? std::ranges::includes(summary.traits.labels, query.labels)
                                             : summary.lacks_beginning;
-  return is_in_state && has_labels && summary.result_seq == candidate.result_seq &&
-         (summary.is_halted() || !query.wants_halted()) && summary.active_ms <= query.idle_since_ms;
+  return is_in_state && has_labels && query.wants_version(summary.traits.version) &&
+         summary.result_seq == candidate.result_seq && (summary.is_halted() || !query.wants_halted()) &&
+         summary.active_ms <= query.idle_since_ms;
+}
+
+// A row skips the middle of a long history, and a checkpoint of the SDKs of 0.5.0 has no version.
+Summary with_version(Summary row, const Candidates::Candidate& candidate) {
+  if (row.version_seq == 0 && !candidate.version.empty()) row.traits.version = candidate.version;
+  return row;
 }
 
 // A page has many rows, and each of these could take a megabyte.
@@ -49,6 +57,7 @@ class RowReader {
         are_by_label_(candidates.are_by_label),
         action_(std::move(action)),
         rows_{std::vector<Summary>(candidates_.size()), candidates.cursor} {
+    query_.routing = candidates.routing;
     query_.idle_since_ms = std::min(query_.idle_since_ms, candidates.idle_since_ms);
   }
 
@@ -68,7 +77,7 @@ class RowReader {
 
   void read(const Job& job) {
     read_summary(log_, candidates_[job.index].id, Detail::kRow, [this, job](const Reply<Summary>& summary) {
-      if (summary) return on_summary(job, shortened(*summary));
+      if (summary) return on_summary(job, with_version(shortened(*summary), candidates_[job.index]));
       summary.error().code == ErrorCode::kTrimmed ? job.finish({}) : job.finish(summary.error());
     });
   }
@@ -85,7 +94,9 @@ class RowReader {
       return candidate.may_be_later ? act_if_begun(job, row) : act(job, row);
     const auto on_earlier = [this, job, row](const Reply<Summary>& earlier) {
       if (!earlier) return fail(job, earlier.error());
-      matches(query_, candidates_[job.index], *earlier) ? act(job, row) : job.finish({});
+      matches(query_, candidates_[job.index], with_version(*earlier, candidates_[job.index]))
+          ? act(job, row)
+          : job.finish({});
     };
     read_summary(log_, candidate.id, Detail::kRow, on_earlier, query_.upto);
   }
@@ -107,6 +118,11 @@ class RowReader {
   }
 
   void act(const Job& job, const Summary& row) {
+    if (const std::string& to = query_.move_to; !to.empty()) {
+      if (or_none(row.traits.version) == to || row.version_seq > query_.upto) return job.finish({});
+      if (query_.routing->function_for(row.id, to) == nullptr)
+        return fail(job, invalid("no function with a prefix of its ID has that version"));
+    }
     if (!action_ || !matches(query_, candidates_[job.index], row)) return list(job, row);
     action_(row, [this, job, row](const Reply<bool>& acted) {
       if (acted && *acted) return list(job, row);

@@ -18,7 +18,7 @@ struct Correspondent {
 struct ErrandOrder {
   Correspondent sender;
   uint64_t registry_needed = 0;
-  std::string prefix;
+  std::string prefix;  // The function's name, which may have a version too.
   std::string id;
   uint32_t attempt = 0;
   uint64_t time_ms = 0;

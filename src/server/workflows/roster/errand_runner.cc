@@ -34,21 +34,20 @@ void ErrandRunner::start_ordered() {
           {.error = text(context_.options.name, " was too late to make the call for ", order.sender.name)});
       continue;
     }
-    const std::shared_ptr<const Function> function = function_of_(order.id);
-    if (!function || function->prefix != order.prefix) {
+    Call call{number,         nullptr,           order.id,     order.attempt, order.time_ms,
+              order.is_alone, order.is_in_group, order.places, order.admitted};
+    if (!address_(call, order.prefix)) {
       answer(number, order,
              {.error = text(order.sender.name, " can't connect to the function, and ", context_.options.name,
                             " doesn't have it")});
       continue;
     }
     if (!open_.insert(number).second) continue;
-    context_.after(function->timeout, [this, number] { give_up(number); });
-    context_.caller.call({number, function, order.id, order.attempt, order.time_ms, order.is_alone,
-                          order.is_in_group, order.places, order.admitted},
-                         [this, number, order](const Answer& given) {
-                           open_.erase(number);
-                           answer(number, order, given);
-                         });
+    context_.after(call.function->timeout, [this, number] { give_up(number); });
+    context_.caller.call(call, [this, number, order](const Answer& given) {
+      open_.erase(number);
+      answer(number, order, given);
+    });
   }
 }
 

@@ -9,11 +9,11 @@ namespace metalog::dispatcher {
 
 class ErrandRunner {
  public:
-  // Null if the workflow has no function that may be called.
-  using FunctionOf = std::function<std::shared_ptr<const Function>(Bytes id)>;
+  // Gives the call the function with that name. False if that may not be called.
+  using Address = std::function<bool(Call&, const std::string& name)>;
 
-  ErrandRunner(Context& context, ErrandPost& post, FunctionOf function_of)
-      : context_(context), post_(post), function_of_(std::move(function_of)) {}
+  ErrandRunner(Context& context, ErrandPost& post, Address address)
+      : context_(context), post_(post), address_(std::move(address)) {}
 
   void on_letter(const ErrandLetter& letter, uint64_t time_ms);
   // Call it in each turn in which this dispatcher may make calls, and can't have been dropped.
@@ -36,7 +36,7 @@ class ErrandRunner {
 
   Context& context_;
   ErrandPost& post_;
-  const FunctionOf function_of_;
+  const Address address_;
   // By the calls' numbers.
   std::map<uint64_t, Ordered> ordered_;
   std::set<uint64_t> open_;

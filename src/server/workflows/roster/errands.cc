@@ -27,7 +27,7 @@ void Errands::call(const Correspondent& runner, const Call& call, Done done) {
   post_.listen(roster_->position());
   post_.send(runner, call.number,
              ErrandOrder{Correspondent{context_.options.name, context_.boot}, context_.registry_needed,
-                         call.function->prefix, std::string(call.id), call.attempt, call.time_ms,
+                         call.function->name(), std::string(call.id), call.attempt, call.time_ms,
                          call.is_alone, call.is_in_group, call.places, call.admitted});
 }
 

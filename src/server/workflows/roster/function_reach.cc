@@ -14,14 +14,14 @@ void FunctionReach::set_functions(const std::vector<Function>& functions) {
   auto known = std::exchange(targets_, {});
   for (const Function& function : functions) {
     if (function.is_paused) continue;
-    const std::shared_ptr<Target>& old = known[function.prefix];
-    targets_[function.prefix] =
+    const std::shared_ptr<Target>& old = known[function.name()];
+    targets_[function.name()] =
         old && old->function.url == function.url ? old : std::make_shared<Target>(Target{function});
   }
 }
 
-void FunctionReach::note_call(const std::string& prefix, bool was_answered) {
-  const auto found = targets_.find(prefix);
+void FunctionReach::note_call(const std::string& name, bool was_answered) {
+  const auto found = targets_.find(name);
   if (found == targets_.end()) return;
   Target& target = *found->second;
   if (!was_answered) target.doubted_until = context_.now() + kDoubtTime;
@@ -29,25 +29,25 @@ void FunctionReach::note_call(const std::string& prefix, bool was_answered) {
 }
 
 void FunctionReach::on_beat(const Beat& beat) {
-  for (const std::string& prefix : beat.unreached) {
-    if (targets_.contains(prefix)) targets_.at(prefix)->asked_until = context_.now() + 2 * kPeriod;
+  for (const std::string& name : beat.unreached) {
+    if (targets_.contains(name)) targets_.at(name)->asked_until = context_.now() + 2 * kPeriod;
   }
-  for (const std::string& prefix : beat.reached) {
-    if (!targets_.contains(prefix)) continue;
-    Target& target = *targets_.at(prefix);
+  for (const std::string& name : beat.reached) {
+    if (!targets_.contains(name)) continue;
+    Target& target = *targets_.at(name);
     if (target.misses > kMostMisses) target.witnessed_at = std::min(target.witnessed_at, context_.now());
   }
 }
 
 void FunctionReach::describe(Beat& beat) const {
-  for (const auto& [prefix, target] : targets_) {
-    if (target->misses > kMostMisses) beat.unreached.push_back(prefix);
-    if (context_.now() < std::min(target->asked_until, target->reached_until)) beat.reached.push_back(prefix);
+  for (const auto& [name, target] : targets_) {
+    if (target->misses > kMostMisses) beat.unreached.push_back(name);
+    if (context_.now() < std::min(target->asked_until, target->reached_until)) beat.reached.push_back(name);
   }
 }
 
-bool FunctionReach::is_cut_off(const std::string& prefix) const {
-  const auto found = targets_.find(prefix);
+bool FunctionReach::is_cut_off(const std::string& name) const {
+  const auto found = targets_.find(name);
   return found != targets_.end() && found->second->is_cut_off;
 }
 
@@ -77,7 +77,7 @@ void FunctionReach::on_probe(Target& target, Time began, bool has_reached) {
   const bool is_cut_off = target.witnessed_at <= began;
   if (std::exchange(target.is_cut_off, is_cut_off) || !is_cut_off) return;
   context_.report(Severity::kWarning,
-                  text("this engine can't reach the function for '", target.function.prefix,
+                  text("this engine can't reach the function for '", target.function.name(),
                        "', though another can, so others make its calls"));
 }
 

@@ -13,11 +13,11 @@ class FunctionReach {
 
   void set_functions(const std::vector<Function>& functions);
   // For each call. It probes nothing until one has had no answer at all, here or elsewhere.
-  void note_call(const std::string& prefix, bool was_answered);
+  void note_call(const std::string& name, bool was_answered);
   // Another dispatcher's.
   void on_beat(const Beat& beat);
   void describe(Beat& beat) const;
-  bool is_cut_off(const std::string& prefix) const;
+  bool is_cut_off(const std::string& name) const;
 
  private:
   struct Target {
@@ -35,7 +35,7 @@ class FunctionReach {
   void on_probe(Target& target, Time began, bool has_reached);
 
   Context& context_;
-  std::map<std::string, std::shared_ptr<Target>> targets_;  // By prefix.
+  std::map<std::string, std::shared_ptr<Target>> targets_;  // By name.
 };
 
 }  // namespace metalog::dispatcher

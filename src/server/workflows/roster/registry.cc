@@ -9,6 +9,8 @@
 namespace metalog::dispatcher {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Registration, url, concurrency, timeout_ms, restore)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Version, function, share)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Versions, by_name, current)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limit, prefix, name, concurrency, per_second)
 
 namespace {
@@ -24,6 +26,7 @@ Registry parse(const client::Record& record) {
     const auto content = nlohmann::json::parse(record.data);
     content.at("functions").get_to(registry.functions);
     content.at("limits").get_to(registry.limits);
+    if (content.contains("versions")) content.at("versions").get_to(registry.versions);
     registry.resumed = content.value("resumed", uint64_t{0});
   } catch (const nlohmann::json::exception&) {
     return {.seq = record.seq};
@@ -33,6 +36,7 @@ Registry parse(const client::Record& record) {
 
 std::string format(const Registry& registry) {
   nlohmann::json content{{"functions", registry.functions}, {"limits", registry.limits}};
+  if (!registry.versions.empty()) content["versions"] = registry.versions;
   if (registry.resumed != 0) content["resumed"] = registry.resumed;
   return content.dump();
 }
@@ -99,6 +103,13 @@ void read_after(uint64_t tail, Log& log, const Callback<Registry>& done) {
 
 }  // namespace
 
+uint32_t Versions::share_of(const std::string& version) const {
+  if (version != current) return by_name.contains(version) ? by_name.at(version).share : 0;
+  uint32_t rest = 100;
+  for (const auto& [name, other] : by_name) rest -= std::min(rest, other.share);
+  return rest;
+}
+
 bool Registry::pauses_the_files_functions() const {
   return pauses_every_function(last_restore) && resumed != last_restore;
 }
@@ -106,6 +117,9 @@ bool Registry::pauses_the_files_functions() const {
 void Registry::resume() {
   if (pauses_the_files_functions()) resumed = last_restore;
   for (auto& [prefix, function] : functions) function.restore = last_restore;
+  for (auto& [prefix, each] : versions) {
+    for (auto& [name, version] : each.by_name) version.function.restore = last_restore;
+  }
 }
 
 void read_registry(Log& log, const Callback<Registry>& done) {
@@ -124,8 +138,7 @@ void change_registry(Log& log, const std::string& id, const RegistryChange& chan
 std::vector<Function> functions_in_force(const Options& file, const Registry& registry) {
   std::vector<Function> functions = file.functions;
   for (Function& function : functions) function.is_paused = registry.pauses_the_files_functions();
-  for (const auto& [prefix, given] : registry.functions) {
-    if (std::ranges::count(file.functions, prefix, &Function::prefix) > 0) continue;
+  const auto add = [&](const std::string& prefix, const Registration& given) -> Function& {
     const auto neighbour = std::ranges::find(file.functions, origin_of(given.url),
                                              [](const Function& it) { return origin_of(it.url); });
     Function& function = functions.emplace_back(neighbour == file.functions.end() ? Function() : *neighbour);
@@ -135,6 +148,21 @@ std::vector<Function> functions_in_force(const Options& file, const Registry& re
     function.concurrency = given.concurrency != 0 ? given.concurrency : file.defaults.concurrency;
     function.timeout =
         given.timeout_ms != 0 ? Duration(std::chrono::milliseconds(given.timeout_ms)) : file.defaults.timeout;
+    return function;
+  };
+  for (const auto& [prefix, given] : registry.functions) {
+    if (std::ranges::count(file.functions, prefix, &Function::prefix) == 0) add(prefix, given);
+  }
+  // The current version comes last, so that a canary whose share grows keeps its IDs.
+  for (const bool is_current : {false, true}) {
+    for (const auto& [prefix, versions] : registry.versions) {
+      for (const auto& [name, version] : versions.by_name) {
+        if ((name == versions.current) != is_current) continue;
+        Function& function = add(prefix, version.function);
+        function.version = name;
+        function.share = versions.share_of(name);
+      }
+    }
   }
   return functions;
 }

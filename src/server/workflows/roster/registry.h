@@ -20,9 +20,28 @@ struct Registration {
   uint64_t restore = 0;  // The log's last, when it was registered or resumed. Zero if it began paused.
 };
 
+struct Version {
+  bool operator==(const Version&) const = default;
+
+  Registration function;
+  uint32_t share = 0;  // In percent. The current version has none of its own.
+};
+
+// One prefix's.
+struct Versions {
+  bool operator==(const Versions&) const = default;
+  // In percent, of the new workflows.
+  uint32_t share_of(const std::string& version) const;
+
+  std::map<std::string, Version> by_name;
+  // It gets what the others' shares leave. If it is empty, that goes where it would without versions.
+  std::string current;
+};
+
 struct Registry {
   bool operator==(const Registry&) const = default;
-  bool is_empty() const { return functions.empty() && limits.empty() && resumed == 0; }
+  bool has_functions() const { return !functions.empty() || !versions.empty(); }
+  bool is_empty() const { return !has_functions() && limits.empty() && resumed == 0; }
   // A restored copy must not call production.
   bool is_paused(const Registration& function) const {
     return last_restore != 0 && function.restore != last_restore;
@@ -32,11 +51,16 @@ struct Registry {
 
   std::map<std::string, Registration> functions;  // By prefix.
   std::vector<Limit> limits;
+  std::map<std::string, Versions> versions;  // By prefix, from cluster version 3 on.
   uint64_t seq = 0;
   uint64_t last_restore = 0;
   uint64_t resumed = 0;  // The restore after which the file's functions were last resumed.
   uint64_t as_of = 0;    // It reflects the log up to here.
 };
+
+inline client::Error versions_need_finalizing() {
+  return {.code = ErrorCode::kInvalid, .message = "functions' versions need `metalog upgrade finalize`"};
+}
 
 void read_registry(Log& log, const Callback<Registry>& done);
 
@@ -46,7 +70,7 @@ using RegistryChange = std::function<std::optional<client::Error>(Registry&)>;
 void change_registry(Log& log, const std::string& id, const RegistryChange& change,
                      const Callback<Registry>& done);
 
-// The file's functions, and then the registered ones that have other prefixes. Secrets stay
+// The file's functions, and then the registered ones that have other prefixes or a version. Secrets stay
 // out of the log, so those get the headers and the authorities of a file's function on the same server.
 std::vector<Function> functions_in_force(const Options& file, const Registry& registry);
 

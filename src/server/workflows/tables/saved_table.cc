@@ -2,12 +2,14 @@
 
 #include "common/wire/workflow.h"
 #include "server/workflows/history/notes.h"
+#include "server/workflows/history/traits.h"
 
 namespace metalog::dispatcher {
 namespace {
 
 constexpr uint8_t kVersion = 3;
-// From cluster version 3 on. It adds rows for departures, which have only a start, with the phase kEnded.
+// From cluster version 3 on. It adds rows for departures, which have only a start, with the phase kEnded, and
+// ends each other row with a RowOrigin.
 constexpr uint8_t kVersionWithDepartures = 4;
 constexpr Bytes kPiecePrefix = "piece/";
 // A piece can't know its own sequence number.
@@ -47,6 +49,10 @@ struct RowTraits {
   uint32_t fair_key = 0;
   std::optional<LimitWait> limit;
   uint8_t labels = 0;
+};
+
+struct RowOrigin {
+  ShortBytes version;
 };
 
 template <class Start, class End>
@@ -153,6 +159,10 @@ bool load_piece(Table& table, Bytes piece, Departures* departures) {
     table.set_parents(handle, table.at(handle).started == 0 ? end.parents : first_parent);
     table.at(handle).failures = row.failures;
     if (header.start.version > 2 && !take_traits(piece, table, handle)) return false;
+    if (header.start.version < kVersionWithDepartures) continue;
+    RowOrigin origin;
+    if (!take(piece, origin) || (!origin.version.empty() && broken_version(origin.version))) return false;
+    table.set_version(handle, origin.version);
   }
   return true;
 }
@@ -201,6 +211,7 @@ bool TableSaver::add_rows(Buffer& piece, size_t full_bytes) {
                        workflow.failures, table_.wall_timer(*next)},
                       {static_cast<uint16_t>(started >> 32), table_.parents(*next)}});
     encode_traits(piece, table_, *next);
+    if (context_.version >= kThirdClusterVersion) encode(piece, RowOrigin{table_.version(*next)});
   }
   cursor_ = next.value_or(0);
   return !next;

@@ -1,6 +1,7 @@
 """Finding workflows, and repairing them. The engines do the work."""
 
 import builtins
+import json
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple
 
@@ -10,6 +11,7 @@ from .._naming import spelling_of
 from ..async_client import AsyncClient
 from ..client import Client
 from ._io import AsyncIo, BlockingIo, Io, complete
+from ._registration import spelled_version
 from ._starting import spelled_labels
 
 _PAGE_ROWS = 200
@@ -35,6 +37,7 @@ class Row(NamedTuple):
     restarted_as: str | None
     children: Sequence[str] = ()
     """The first of those that it waits for."""
+    version: str | None = None
 
 
 def list(
@@ -44,9 +47,10 @@ def list(
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
+    version: str | None = None,
 ) -> Iterator[Row]:
     """By default those that haven't ended, mostly in the order of their IDs. Ended ones come newest first."""
-    pages = _Pages(BlockingIo(client), "", prefix, state, labels, idle_for)
+    pages = _Pages(BlockingIo(client), "", prefix, state, labels, idle_for, version)
     while pages.has_more:
         yield from complete(pages.next())
 
@@ -58,8 +62,9 @@ async def list_async(
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
+    version: str | None = None,
 ) -> AsyncIterator[Row]:
-    pages = _Pages(AsyncIo(client), "", prefix, state, labels, idle_for)
+    pages = _Pages(AsyncIo(client), "", prefix, state, labels, idle_for, version)
     while pages.has_more:
         for row in await pages.next():
             yield row
@@ -123,9 +128,10 @@ def retry_all(
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
+    version: str | None = None,
 ) -> builtins.list[str]:
     """Retries those that `list` gives, and returns their IDs."""
-    pages = _Pages(BlockingIo(client), "/retry-all", prefix, state, labels, idle_for)
+    pages = _Pages(BlockingIo(client), "/retry-all", prefix, state, labels, idle_for, version)
     return complete(pages.act(abandon_claims=abandon_claims, dry_run=dry_run))
 
 
@@ -139,8 +145,9 @@ async def retry_all_async(
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
+    version: str | None = None,
 ) -> builtins.list[str]:
-    pages = _Pages(AsyncIo(client), "/retry-all", prefix, state, labels, idle_for)
+    pages = _Pages(AsyncIo(client), "/retry-all", prefix, state, labels, idle_for, version)
     return await pages.act(abandon_claims=abandon_claims, dry_run=dry_run)
 
 
@@ -154,9 +161,10 @@ def cancel_all(
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
+    version: str | None = None,
 ) -> builtins.list[str]:
     """Cancels those that `list` gives, and returns their IDs. It spares those that start meanwhile."""
-    pages = _Pages(BlockingIo(client), "/cancel-all", prefix, state, labels, idle_for)
+    pages = _Pages(BlockingIo(client), "/cancel-all", prefix, state, labels, idle_for, version)
     return complete(pages.act(reason=reason or None, stop_steps=stop_steps or None, dry_run=dry_run))
 
 
@@ -171,9 +179,57 @@ async def cancel_all_async(
     state: _State | None = None,
     labels: Mapping[str, str] | None = None,
     idle_for: float | None = None,
+    version: str | None = None,
 ) -> builtins.list[str]:
-    pages = _Pages(AsyncIo(client), "/cancel-all", prefix, state, labels, idle_for)
+    pages = _Pages(AsyncIo(client), "/cancel-all", prefix, state, labels, idle_for, version)
     return await pages.act(reason=reason or None, stop_steps=stop_steps or None, dry_run=dry_run)
+
+
+def move_all(
+    client: Client,
+    prefix: str,
+    *,
+    to: str,
+    dry_run: bool = False,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+    version: str | None = None,
+) -> builtins.list[str]:
+    """Has the version `to` of their function serve those that `list` gives, and returns their IDs."""
+    pages = _Pages(BlockingIo(client), "/move-all", prefix, state, labels, idle_for, version)
+    return complete(pages.act(to=spelled_version(to), dry_run=dry_run))
+
+
+@copies_arguments
+async def move_all_async(
+    client: AsyncClient,
+    prefix: str,
+    *,
+    to: str,
+    dry_run: bool = False,
+    state: _State | None = None,
+    labels: Mapping[str, str] | None = None,
+    idle_for: float | None = None,
+    version: str | None = None,
+) -> builtins.list[str]:
+    pages = _Pages(AsyncIo(client), "/move-all", prefix, state, labels, idle_for, version)
+    return await pages.act(to=spelled_version(to), dry_run=dry_run)
+
+
+def move(client: Client, workflow: str, to: str) -> bool:
+    """Has the version `to` of its function serve it. False if it has that one, or isn't the cluster's to run."""
+    return complete(_move(BlockingIo(client), workflow, to))
+
+
+async def move_async(client: AsyncClient, workflow: str, to: str) -> bool:
+    return await _move(AsyncIo(client), workflow, to)
+
+
+async def _move(io: Io, workflow: str, to: str) -> bool:
+    pages = _Pages(io, "/move-all", workflow, None, None, None, None)
+    pages.body = json.dumps([workflow])
+    return bool(await pages.act(to=spelled_version(to)))
 
 
 async def _retry(io: Io, workflow: str, abandon_claims: bool) -> bool:
@@ -200,10 +256,12 @@ class _Pages:
         state: _State | None,
         labels: Mapping[str, str] | None,
         idle_for: float | None,
+        version: str | None,
     ) -> None:
         if not isinstance(prefix, str):
             raise TypeError(f"the prefix must be a string, not {prefix!r}")
         self.has_more = True
+        self.body = ""
         self._io = io
         self._action = action
         self._parameters: dict[str, object] = {
@@ -211,12 +269,15 @@ class _Pages:
             "state": None if state is None else spelling_of("`state`", state),
             "label": spelled_labels({} if labels is None else labels),
             "idle_for": idle_for,
+            "version": spelled_version(version),
             "limit": _PAGE_ROWS,
         }
 
     async def next(self) -> builtins.list[Row]:
         method = "POST" if self._action else "GET"
-        page = await self._io.call(request.api(method, "/v1/workflows" + self._action, self._parameters))
+        page = await self._io.call(
+            request.api(method, "/v1/workflows" + self._action, self._parameters, body=self.body)
+        )
         self._parameters["cursor"] = page["cursor"]
         self.has_more = page["cursor"] is not None
         return [Row(*map(row.get, Row._fields)) for row in page["workflows"]]

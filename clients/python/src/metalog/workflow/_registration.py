@@ -1,11 +1,23 @@
 """Registering workflows' functions, and setting their steps' limits. It needs the admin right."""
 
 import os
-from typing import Any
+from typing import Any, Literal, NamedTuple
 
 from .. import request
+from .._naming import spelling_of
 from ..async_client import AsyncClient
 from ..client import Client
+
+
+class Function(NamedTuple):
+    prefix: str
+    url: str
+    state: Literal["configured", "registered", "overridden", "paused", "removed"]
+    version: str | None
+    """This and the rest are None unless its prefix has versions."""
+    share: int | None
+    workflows: int | None
+    """The unfinished ones, if they could be counted."""
 
 
 def register(
@@ -15,10 +27,24 @@ def register(
     *,
     concurrency: int | None = None,
     call_timeout: float | None = None,
+    version: str | None = None,
+    share: int | None = None,
 ) -> None:
-    """Has the cluster call `url` for the workflows with this prefix. It replaces an earlier registration."""
+    """Has the cluster call `url` for the workflows with this prefix. It replaces an earlier registration.
+
+    Each workflow stays with the `version` that begins it. A new one gets `share` percent of them, or all.
+    """
     client.call(
-        _change("PUT", "functions", prefix, url=url, concurrency=concurrency, call_timeout=call_timeout)
+        _change(
+            "PUT",
+            "functions",
+            prefix,
+            version,
+            url=url,
+            concurrency=concurrency,
+            call_timeout=call_timeout,
+            share=share,
+        )
     )
 
 
@@ -29,19 +55,49 @@ async def register_async(
     *,
     concurrency: int | None = None,
     call_timeout: float | None = None,
+    version: str | None = None,
+    share: int | None = None,
 ) -> None:
     await client.call(
-        _change("PUT", "functions", prefix, url=url, concurrency=concurrency, call_timeout=call_timeout)
+        _change(
+            "PUT",
+            "functions",
+            prefix,
+            version,
+            url=url,
+            concurrency=concurrency,
+            call_timeout=call_timeout,
+            share=share,
+        )
     )
 
 
-def unregister(client: Client, prefix: str) -> None:
-    """Its workflows wait until they have a function again."""
-    client.call(_change("DELETE", "functions", prefix))
+def set_share(client: Client, prefix: str, version: str, share: int) -> None:
+    """Gives that version so many percent of the new workflows. With 100 it becomes the current one."""
+    client.call(_change("PUT", "functions", prefix, version, share=share))
 
 
-async def unregister_async(client: AsyncClient, prefix: str) -> None:
-    await client.call(_change("DELETE", "functions", prefix))
+async def set_share_async(client: AsyncClient, prefix: str, version: str, share: int) -> None:
+    await client.call(_change("PUT", "functions", prefix, version, share=share))
+
+
+def unregister(client: Client, prefix: str, *, version: str | None = None, force: bool = False) -> None:
+    """Its workflows wait until they have a function again. A version that has any needs `force`."""
+    client.call(_change("DELETE", "functions", prefix, version, force=force or None))
+
+
+async def unregister_async(
+    client: AsyncClient, prefix: str, *, version: str | None = None, force: bool = False
+) -> None:
+    await client.call(_change("DELETE", "functions", prefix, version, force=force or None))
+
+
+def functions(client: Client) -> list[Function]:
+    return _functions_in(client.call(request.api("GET", "/v1/functions")))
+
+
+async def functions_async(client: AsyncClient) -> list[Function]:
+    return _functions_in(await client.call(request.api("GET", "/v1/functions")))
 
 
 def set_limit(
@@ -72,9 +128,22 @@ async def remove_limit_async(client: AsyncClient, prefix: str, name: str) -> Non
     await client.call(_change("DELETE", "limits", prefix, name=name))
 
 
-def _change(method: str, kind: str, prefix: str, **parameters: object) -> request.Request[Any]:
+def spelled_version(version: str | None) -> str | None:
+    return None if version is None else spelling_of("a version", version)
+
+
+def _functions_in(answer: Any) -> list[Function]:
+    return [Function(*map(it.get, Function._fields)) for it in answer["functions"]]
+
+
+def _change(
+    method: str, kind: str, prefix: str, version: str | None = None, **parameters: object
+) -> request.Request[Any]:
     if not isinstance(prefix, str):
         raise TypeError(f"the prefix must be a string, not {prefix!r}")
     return request.api(
-        method, f"/v1/{kind}", parameters | {"prefix": prefix or None}, id=os.urandom(16).hex()
+        method,
+        f"/v1/{kind}",
+        parameters | {"prefix": prefix or None, "version": spelled_version(version)},
+        id=os.urandom(16).hex(),
     )

@@ -41,6 +41,8 @@ class Status(NamedTuple):
     pending_steps: Sequence[str] = ()
     """They have been called and have no outcome, so a cancel waits for them."""
     signals_closed: bool = False
+    version: str | None = None
+    """That of the function which serves it."""
 
 
 async def status_of(io: Io, workflow: str) -> Status | None:

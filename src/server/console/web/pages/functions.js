@@ -7,13 +7,16 @@ import { Badge, Empty, Header, Loaded, Table } from "../parts.js";
 import { linkTo } from "../routing.js";
 
 /** @type {Record<string, string>} */
-const TONES = { configured: "green", registered: "green", paused: "amber" };
+const TONES = { configured: "green", registered: "green", paused: "amber", removed: "red" };
 
 /** @param {WorkflowFunction} props */
-const Row = ({ prefix, url, concurrency, call_timeout, state }) => html`
+const Row = ({ prefix, url, concurrency, call_timeout, state, version, share, workflows }) => html`
   <tr>
     <td><${Badge} tone=${TONES[state]}>${capitalized(state)}<//></td>
-    <td class="short"><a class="mono" href=${linkTo("workflows", { prefix })}>${prefix}*</a></td>
+    <td class="short"><a class="mono" href=${linkTo("workflows", { prefix, version })}>${prefix}*</a></td>
+    <td class="mono">${version}</td>
+    <td class="number">${share !== null && `${share}%`}</td>
+    <td class="number">${workflows !== null && number(workflows)}</td>
     <td class="mono fills" title=${url}>${url}</td>
     <td class="number">${number(concurrency)}</td>
     <td class="number">${duration(1000 * call_timeout)}</td>
@@ -30,7 +33,11 @@ function show({ functions }) {
       <//>
     `;
   return html`
-    <${Table} columns=${["State", "Workflows", "URL", "#Concurrency", "#Timeout"]}>${functions.map(Row)}<//>
+    <${Table}
+      columns=${["State", "Workflows", "Version", "#New workflows", "#Unfinished", "URL", "#Concurrency", "#Timeout"]}
+    >
+      ${functions.map(Row)}
+    <//>
   `;
 }
 

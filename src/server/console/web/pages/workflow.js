@@ -128,6 +128,7 @@ function Facts({ workflow, history }) {
     ["Duration", began && duration((isOver ? workflow.active : Date.now()) - began)],
     ["Parent", linkToWorkflow(parent)],
     ["Restarted as", linkToWorkflow(workflow.restarted_as)],
+    ["Version", workflow.version],
     ["Fair key", workflow.fair_key],
     [
       "Labels",

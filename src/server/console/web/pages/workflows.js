@@ -111,6 +111,20 @@ function BulkActions({ filter, onDone }) {
       }
     <//>
     ${
+      filter.version &&
+      html`
+        <${Action}
+          label="Move all"
+          title="Move all matching workflows"
+          act=${onAll("move", "Moved")}
+          onDone=${onDone}
+        >
+          <${Matches} filter=${filter} />
+          <${Field} label="To version" name="to" required />
+        <//>
+      `
+    }
+    ${
       isFiltered &&
       html`
         <${Action}
@@ -142,6 +156,7 @@ function Row({ row }) {
         ${detail}
       </td>
       <td><${Labels} row=${row} /></td>
+      <td class="mono muted">${row.version}</td>
       <td class="number muted"><${Ago} at=${row.active} /></td>
     </tr>
   `;
@@ -149,8 +164,8 @@ function Row({ row }) {
 
 /** @param {PageProps} props */
 export function WorkflowsPage({ query, rights }) {
-  const { prefix, state, labels, idle_for, cursor } = query;
-  const filter = { prefix, state, idle_for, label: labelsIn(labels) };
+  const { prefix, state, labels, idle_for, version, cursor } = query;
+  const filter = { prefix, state, idle_for, version, label: labelsIn(labels) };
   const list = useLoad(() => listWorkflows({ ...filter, cursor }, PAGE_ROWS), 2 * LIVE_MS);
   const mayChange = rights.append.length > 0;
   const tabs = [undefined, ...Object.keys(TONES), "ended"].map(
@@ -183,7 +198,7 @@ export function WorkflowsPage({ query, rights }) {
       workflows.length === 0 && !next
         ? nothing
         : html`
-            <${Table} columns=${["State", "ID", "Detail", "Labels", "#Last activity"]}>
+            <${Table} columns=${["State", "ID", "Detail", "Labels", "Version", "#Last activity"]}>
               ${workflows.map(
                 (row) => html`
                   <${Row} key=${row.id} row=${row} />
@@ -215,6 +230,7 @@ export function WorkflowsPage({ query, rights }) {
     <${Filters} page="workflows" keep=${{ state }}>
       <${Field} label="ID begins with" name="prefix" value=${prefix} placeholder="shipment/" />
       <${Field} label="Labels" name="labels" value=${labels} placeholder="name=value, name=value" />
+      <${Field} label="Version" name="version" value=${version} />
       <label class="narrow">
         Idle for at least
         <select name="idle_for">

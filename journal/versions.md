@@ -1,0 +1,39 @@
+# A workflow stays with its version
+
+A trial as a new user showed what keeps a team from deploying. A reverted canary stranded the workflows that had taken its step, and one forgotten `patched` left two kinds of workflow that no code could serve.
+Platforms give each deploy a URL of its own, so the dispatcher can keep a workflow on the code that began it.
+
+## Where the version is kept
+| option | verdict |
+| --- | --- |
+| Nowhere: it follows from the ID, the start's number and the registry's past. | It costs no append. But a census knows only a checkpoint's number, old shares could never be dropped, and `show` would need the admin's registry. |
+| The starter writes it. | A tenant's token can't read the registry, and the SDKs of 0.5.0 wouldn't. |
+| The run writes it with its first record. | A call that times out before that may be repeated in other code. The SDKs of 0.5.0 wouldn't write it either. |
+| **The dispatcher appends a note before the first call.** | One more append for each workflow, and none under a prefix without versions. A move is the same note. |
+
+The note's condition also tells a new workflow from one that began before the first version. If anything has come since the start, the dispatcher reads the history. So no date is needed, and the first version causes no wave of appends: an old workflow gets its note when it next wakes.
+
+The note names no prefix, and the longest one that has this version serves it. So a workflow keeps its code if a longer prefix is added.
+
+## Checkpoints
+A checkpoint is no note, and a run goes straight on into the next round. The first design had the dispatcher append a note after a suspension between rounds, which needed a flag in the table, and a second record to carry the version past the trim.
+Now the call names the version that a new workflow would get, and the run writes that into its checkpoint. Then one rule does the rest: a run that finds another version than its call's suspends, and names it.
+That also stops a late call after a move, and mends a table that is wrong for any reason, so the two can't disagree in a loop.
+
+## Shares
+A deploy script or a starting instance may register a version again. If that gave it all new workflows, an old instance's restart would be a rollback. So only a new version takes all by default.
+Canaries take their parts of the hash first, so one whose share grows keeps its IDs.
+
+Each version has its own queues and throttle, so a dead one slows no other. The price is that `concurrency` is for each version. Heartbeats name only prefixes.
+
+## Where this meets other features
+| feature | what happens |
+| --- | --- |
+| trims and holds | The note is part of the held history. A checkpoint repeats the version. That of an SDK of 0.5.0 doesn't, so then only the table has it, and lists take it from there. |
+| erasures | The note goes with the history. A saved table has the version's name, which is an admin's. |
+| restores | Versions are paused with all functions. A workflow that was lost draws the same version, while the shares are unchanged. |
+| upgrades | Registering a version needs cluster version 3, as do the tables' new rows. |
+| quotas | The dispatcher appends the first note, as it does a failure's. A move uses the caller's token. |
+| late attempts | A move leaves a workflow alone whose version has changed since the call's `upto`. |
+| limits | They go by the ID's prefix, so they hold across versions. A search waits for the longest timeout among them. |
+| removal | A count can miss a workflow that a run is just handing to that version. It then waits, and the list shows the version as removed. |

@@ -1,0 +1,141 @@
+"""A workflow stays with the version of its function that began it, on a real cluster with both SDKs."""
+
+import json
+import os
+import subprocess
+import unittest
+
+import metalog
+from local_cluster import ROOT
+from metalog import workflow
+from shop import Shop
+from watching import PATIENCE_S, eventually
+
+NODE_PROGRAM = """
+const [sdk, prefix, second] = process.argv.slice(1);
+const { Client, workflow } = await import(sdk);
+const client = new Client({ timeoutMs: 120e3 });
+await workflow.register(client, prefix, second, { version: "2", share: 0 });
+await workflow.setShare(client, prefix, "2", 100);
+const answers = [await workflow.move(client, `${prefix}a`, "2")];
+answers.push(await workflow.moveAll(client, prefix, { version: "1", to: "2" }));
+await workflow.unregister(client, prefix, { version: "1" });
+const functions = (await workflow.functions(client)).filter((it) => it.prefix === prefix);
+console.log(JSON.stringify([...answers, (await workflow.show(client, `${prefix}a`)).version, functions]));
+client.close();
+"""
+
+
+class Versions(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.shop = cls.enterClassContext(Shop())
+        cls.client, cls.do = cls.shop.client, cls.shop.cluster.run
+
+    def prefix(self, kind):
+        return f"shop/{kind}/{self._testMethodName}/"
+
+    def begin(self, id, input=None):
+        workflow.start(self.client, id, input)
+        return self.shop.reaches(id, "waiting").version
+
+    def listed(self, prefix):
+        functions = workflow.functions(self.client)
+        return {it.version: (it.share, it.workflows) for it in functions if it.prefix == prefix}
+
+    def assert_refused(self, text, call, *arguments, **options):
+        with self.assertRaisesRegex(metalog.MetalogError, text):
+            call(self.client, *arguments, **options)
+
+    def test_each_workflow_ends_in_the_code_that_began_it(self):
+        prefix = self.prefix("renamed")
+        workflow.register(self.client, prefix, self.shop.url(1))
+        self.assertIsNone(self.begin(prefix + "1"))
+        for release in 2, 3:
+            self.do("functions", "register", prefix, self.shop.url(release), "--version", str(release))
+            self.assertEqual(self.begin(f"{prefix}{release}"), str(release))
+        self.assertEqual(self.listed(prefix), {"none": (0, 1), "2": (0, 1), "3": (100, 1)})
+        self.assertIn("version 3\t100% of new\t1 unfinished", self.do("functions", "list"))
+        self.assertEqual([it.id for it in workflow.list(self.client, prefix, version="2")], [prefix + "2"])
+        self.assertIn("\nversion 2\n", self.do("workflows", "show", prefix + "2"))
+        for release in 1, 2, 3:
+            self.assertEqual(self.shop.finish(id := f"{prefix}{release}"), release)
+            self.assertEqual(self.shop.books(id), [f"charge {release}", f"ship {release}"])
+
+    def test_a_moved_workflow_that_does_not_fit_has_no_effect_and_can_be_moved_back(self):
+        for old, new in (1, 2), (2, 3):
+            prefix = f"{self.prefix('renamed')}{old}/"
+            self.shop.deploy(prefix, old)
+            self.begin(id := prefix + "a")
+            self.shop.deploy(prefix, new)
+            self.do("workflows", "move", prefix, "--from", str(old), "--to", str(new))
+            workflow.signal(self.client, id, "go")
+            self.assertIn("HistoryMismatch", self.shop.reaches(id, "retrying").error)
+            self.assertTrue(workflow.move(self.client, id, str(old)))
+            self.assertEqual(workflow.result(self.client, id, timeout=PATIENCE_S), old)
+            self.assertEqual(self.shop.books(id), [f"charge {old}", f"ship {old}"])
+
+    def test_a_checkpoint_goes_on_with_the_current_version(self):
+        workflow.register(self.client, prefix := self.prefix("ledger"), self.shop.url(1))
+        self.begin(id := prefix + "a", [])
+        for rounds, release in enumerate((2, 3, 3, 4), 2):
+            self.shop.deploy(prefix, release)
+            workflow.signal(self.client, id, "go", True)
+            eventually("it has its round", lambda rounds=rounds: len(self.shop.books(id)) == rounds)
+            self.assertEqual(self.shop.reaches(id, "waiting").version, str(release))
+            self.client.trim(self.client.tail() + 1)
+        self.assertEqual(self.listed(prefix)["4"], (100, 1))
+        self.assertEqual(self.shop.finish(id), [1, 2, 3, 3, 4])
+
+    def test_a_restarts_copy_has_its_version(self):
+        self.shop.deploy(prefix := self.prefix("alike"), 1)
+        self.begin(id := prefix + "a", 2)
+        self.shop.deploy(prefix, 2)
+        self.assertEqual(workflow.move_all(self.client, prefix, version="1", to="2"), [id])
+        self.assertRaises(workflow.TerminalError, self.shop.finish, id)
+        self.shop.deploy(prefix, 3)
+        copy = workflow.restart(self.client, id)
+        self.assertEqual(self.shop.reaches(copy, "failed").version, "2")
+
+    def test_a_version_goes_only_without_a_share_and_workflows_or_by_force(self):
+        self.shop.deploy(prefix := self.prefix("alike"), 1)
+        self.begin(id := prefix + "a")
+        self.shop.deploy(prefix, 2)
+        self.shop.deploy(prefix, 1)
+        self.assert_refused("still gets new", workflow.unregister, prefix, version="2")
+        self.assert_refused("unfinished workflows", workflow.unregister, prefix, version="1")
+        self.assert_refused("name one", workflow.unregister, prefix)
+        self.do("functions", "remove", prefix, "--version", "1", "--force")
+        workflow.signal(self.client, id, "go")
+        self.assertIn("none has its version", self.do("workflows", "show", id))
+        self.assertIn("removed\tversion 1\t1 unfinished", self.do("functions", "list"))
+        self.do("workflows", "move", "--id", id, "--to", "2")
+        self.assertEqual(workflow.result(self.client, id, timeout=PATIENCE_S), 2)
+
+    def test_bad_shares_and_versions_change_nothing(self):
+        prefix, url = self.prefix("alike"), self.shop.url(1)
+        self.assert_refused("needs all of them", workflow.register, prefix, url, version="1", share=10)
+        self.shop.deploy(prefix, 1)
+        self.shop.deploy(prefix, 2, share=60)
+        self.assert_refused("only 40 percent", workflow.register, prefix, url, version="3", share=50)
+        self.assert_refused("from 0 to 100", workflow.set_share, prefix, "2", 101)
+        self.assert_refused("what the others leave", workflow.set_share, prefix, "1", 0)
+        self.assert_refused("no such version", workflow.set_share, prefix, "3", 1)
+        self.assert_refused("letters, digits", workflow.register, prefix, url, version="a b")
+        self.assert_refused("without one", workflow.register, prefix, url, version="none")
+        self.assert_refused("has that version", workflow.move_all, prefix, to="3")
+        self.assertEqual(self.listed(prefix), {"1": (40, 0), "2": (60, 0)})
+
+    def test_typescript_manages_them_too(self):
+        self.shop.deploy(prefix := self.prefix("alike"), 1)
+        for name in "a", "ab":
+            self.begin(prefix + name)
+        arguments = ROOT / "clients/typescript/dist/index.js", prefix, self.shop.url(2)
+        printed = subprocess.check_output(
+            ["node", "--input-type=module", "--eval", NODE_PROGRAM, *arguments],
+            env=os.environ | {"METALOG_ENDPOINT": self.shop.endpoint},
+        )
+        function = {"prefix": prefix, "url": self.shop.url(2), "state": "registered", "version": "2"}
+        self.assertEqual(
+            json.loads(printed), [True, [prefix + "ab"], "2", [function | {"share": 100, "workflows": 2}]]
+        )
