@@ -15,6 +15,7 @@
 #include "common/wire/witness.h"
 #include "server/ordering/entry.h"
 #include "server/sequencer/raft/messages.h"
+#include "server/storage/pages/mirror_messages.h"
 #include "server/storage/replica/messages.h"
 
 namespace metalog::sim {
@@ -111,6 +112,7 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_bundle_of<ShardAppend, ShardAppendReply, Fetch, FetchReply>(message) ||
       printer.print_as_one_of<Replicate, Pull, Pulled, PullMarkers, PulledMarkers, Forward>(message) ||
       printer.print_as_one_of<PullErased, PulledErased, ReadyToForget, Warmth>(message) ||
+      printer.print_as_one_of<PageRound, PageRoundDone, PullPages, PulledPages>(message) ||
       printer.print_as_one_of<AskErasureCount, TellErasureCount>(message) ||
       printer.print_as_one_of<AddLink, LinkAdded, AskOutcome, TellOutcome, AskEnded, TellEnded>(message) ||
       printer.print_as_one_of<Verify, Verified, AskReading, TellReading, PauseStream>(message) ||

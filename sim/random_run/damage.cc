@@ -48,6 +48,7 @@ void DamageBudget::note_loss(Host& host) {
 }
 
 void DamageBudget::note_flip(Host& host, Flip flip) {
+  if (is_file_of_pages(flip.file)) return;
   note_loss(host);
   failed_[host.address()].flips.push_back(std::move(flip));
 }

@@ -9,6 +9,8 @@
 
 namespace metalog::sim {
 
+inline bool is_file_of_pages(Bytes name) { return name.starts_with("page"); }
+
 class DamageBudget {
  public:
   explicit DamageBudget(SimCluster& cluster) : cluster_(cluster) {}

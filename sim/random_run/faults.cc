@@ -42,6 +42,10 @@ Faults::Faults(SimCluster& cluster, uint64_t seed, bool beyond_f)
   while (mix_.empty()) {
     for (const auto& [fault, weight] : faults) mix_.maybe_add(random_, fault, weight);
   }
+  if (cluster.options().pages.enabled) {
+    for (const Fault fault : {&Faults::garble_pages, &Faults::mix_up_pages, &Faults::lose_pages_on_the_way})
+      mix_.maybe_add(random_, fault, 4);
+  }
   roles_.add(Role::kStorage, one_of<uint64_t>(random_, {2, 8}));
   roles_.add(Role::kSequencer, one_of<uint64_t>(random_, {1, 3, 8}));
   roles_.add(Role::kEngine, 1);

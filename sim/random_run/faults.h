@@ -55,6 +55,12 @@ class Faults {
   void fail_reads();
   void interrupt_reads();
 
+  // Tag pages.
+  void garble_pages();
+  void mix_up_pages();
+  void lose_pages_on_the_way();
+
+  std::vector<Node*> some_storage_nodes();
   Node& any_node();
   Node& any_node_with_disk();
   // `is_silent`: the node may not notice.

@@ -16,6 +16,7 @@
 #include "server/storage/log/recovery.h"
 #include "server/storage/pages/page_memory.h"
 #include "server/storage/pages/page_store.h"
+#include "server/storage/pages/warmth_gauge.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/trim/footprint.h"
@@ -676,6 +677,7 @@ class Storage final : public Actor, private Feed::Listener {
     report_.purged = all && registered_ ? std::optional(context_.purged) : std::nullopt;
     feed_.send_report(report_, way, all);
     if (all && registered_) room_gauge_.tell(way);
+    if (all && registered_) warmth_gauge_.tell(way);
     if (all) answer_forgetting(way);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
@@ -726,6 +728,8 @@ class Storage final : public Actor, private Feed::Listener {
   RoomGauge room_gauge_{context_, capacity_bytes_, [this](ShardId shard) {
                           return find(shard) != nullptr ? find(shard)->held_bytes() : 0;
                         }};
+  WarmthGauge warmth_gauge_{
+      context_, [this](ShardId shard) { return find(shard) != nullptr && find(shard)->is_copying_pages(); }};
   std::optional<BootId> replaces_;
   GivenUpFiles given_up_{env_};
   ReturnedFiles returned_files_{env_};

@@ -143,8 +143,10 @@ void PageFiles::seal(const Shared& file) {
   write(file);
 }
 
-uint64_t PageFiles::flush() {
-  for (const Shared& file : with_unwritten_) seal(file);
+uint64_t PageFiles::flush(std::optional<ShardId> shard) {
+  for (const Shared& file : with_unwritten_) {
+    if (!shard || file->name.shard == *shard) seal(file);
+  }
   return tickets_;
 }
 

@@ -29,7 +29,7 @@ class PageFiles {
                                     std::span<const uint64_t> home_keys);
   bool append_raw(ShardId shard, const PageFile& file, Bytes blocks);
   // Starts to write all that has been appended. It is durable, or lost, once `has_flushed` of the result.
-  uint64_t flush();
+  uint64_t flush(std::optional<ShardId> shard = std::nullopt);
   bool has_flushed(uint64_t ticket) const;
 
   void start_read(ShardId shard, PageAddress address, ReadDone done);

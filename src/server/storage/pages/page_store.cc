@@ -21,6 +21,15 @@ struct PageStore::Parts {
     kWriting,
   };
 
+  struct Watchers {
+    std::function<void(uint64_t)> on_set;
+    std::function<void(uint64_t, Offset, bool)> on_mark;
+  };
+
+  Watchers& watchers_of(ShardId shard) {
+    if (shard >= watchers.size()) watchers.resize(shard + 1);
+    return watchers[shard];
+  }
   PageTable* table(ShardId shard) const { return shard < tables.size() ? tables[shard].get() : nullptr; }
   PageTable* usable(ShardId shard) const {
     PageTable* found = table(shard);
@@ -125,6 +134,9 @@ struct PageStore::Parts {
   TableJournal journal{env, tables, options.enabled, options.stripe_bytes};
   const State* state = nullptr;
   bool has_table_ahead = true;
+  std::vector<Watchers> watchers{};  // By shard.
+  size_t pulls = 0;
+  uint64_t mirrored_bytes = 0;
 
   uint64_t limit_bytes = 0;
   Time measure_at{};
@@ -175,9 +187,11 @@ void PageStore::set(ShardId shard, uint64_t key, const PageSlot& slot) {
   if (shard >= tables.size()) tables.resize(shard + 1);
   if (!tables[shard]) tables[shard] = std::make_unique<PageTable>();
   if (!tables[shard]->is_ahead) parts_->put(shard, key, PackedSlot::of(slot));
+  if (const auto& watcher = parts_->watchers_of(shard).on_set) watcher(key);
 }
 
 bool PageStore::mark_behind(ShardId shard, uint64_t key, Offset by) {
+  if (const auto& watcher = parts_->watchers_of(shard).on_mark) watcher(key, by, false);
   const PageTable* table = parts_->table(shard);
   if (table == nullptr || (table->is_ahead && by <= table->position.settled)) return false;
   PackedSlot slot = table->find(key);
@@ -189,6 +203,7 @@ bool PageStore::mark_behind(ShardId shard, uint64_t key, Offset by) {
 }
 
 void PageStore::revoke(ShardId shard, uint64_t key, Offset by) {
+  if (const auto& watcher = parts_->watchers_of(shard).on_mark) watcher(key, by, true);
   const PageTable* table = parts_->table(shard);
   if (table != nullptr && (!table->is_ahead || by > table->position.settled)) parts_->put(shard, key, {});
 }
@@ -225,10 +240,24 @@ std::optional<PageAddress> PageStore::append(ShardId shard, PageStream stream, B
 }
 
 bool PageStore::append_raw(ShardId shard, const PageFile& file, Bytes blocks) {
-  return is_on() && parts_->has_room_for(blocks.size()) && parts_->files.append_raw(shard, file, blocks);
+  if (!is_on() || !parts_->has_room_for(blocks.size()) || !parts_->files.append_raw(shard, file, blocks))
+    return false;
+  parts_->mirrored_bytes += blocks.size();
+  return true;
 }
 
-void PageStore::flush() { parts_->files.flush(); }
+uint64_t PageStore::flush(ShardId shard) { return parts_->files.flush(shard); }
+bool PageStore::has_flushed(uint64_t ticket) const { return parts_->files.has_flushed(ticket); }
+
+void PageStore::watch_sets(ShardId shard, std::function<void(uint64_t)> watcher) {
+  parts_->watchers_of(shard).on_set = std::move(watcher);
+}
+
+void PageStore::watch_marks(ShardId shard, std::function<void(uint64_t, Offset, bool)> watcher) {
+  parts_->watchers_of(shard).on_mark = std::move(watcher);
+}
+
+size_t& PageStore::pulls() { return parts_->pulls; }
 
 void PageStore::start_read(ShardId shard, PageAddress address, ReadDone done) {
   parts_->files.start_read(shard, address, std::move(done));
@@ -318,6 +347,8 @@ void PageStore::describe(Health& health) const {
                  parts_->evicted_files);
   health.counter("storage_page_table_written_bytes_total", "Bytes written to keep the table of pages.",
                  parts_->journal.written_bytes());
+  health.counter("storage_page_mirrored_bytes_total", "Bytes of tag pages copied from primaries.",
+                 parts_->mirrored_bytes);
   parts_->files.describe(health);
 }
 

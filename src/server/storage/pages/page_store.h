@@ -78,8 +78,15 @@ class PageStore {
 
   // For mirroring another replica's files. These are all of the shard's, oldest first.
   std::vector<PageFile> files(ShardId shard) const;
-  // Starts to write all that has been appended, which otherwise takes up to a second.
-  void flush();
+  // Starts to write all that has been appended, which otherwise takes up to a second. `files` lists it once
+  // `has_flushed` of the result.
+  uint64_t flush(ShardId shard);
+  bool has_flushed(uint64_t ticket) const;
+  // These are told of each `set`, and of each `mark_behind` and `revoke`, whether or not the tag has a slot.
+  void watch_sets(ShardId shard, std::function<void(uint64_t key)> watcher);
+  void watch_marks(ShardId shard, std::function<void(uint64_t key, Offset by, bool revokes)> watcher);
+  // The loop's pulls that are in flight.
+  size_t& pulls();
   // As `start_read`, for unchecked bytes below the file's `size_bytes`.
   void start_raw_read(ShardId shard, uint32_t number, uint64_t offset, size_t size_bytes, ReadDone done);
   // Adds whole blocks at `file.size_bytes`, and is false unless the file ends there. Zero begins a file, in

@@ -8,6 +8,9 @@
 
 namespace metalog::storage {
 
+// How the replica that would take over gets its pages. journal/warm-failovers.md compares them.
+enum class PageSuccessor : uint8_t { kMirrors, kFills, kNone };
+
 struct PageOptions {
   // Pages give a cold step one disk read in place of three. They are off until they are whole: see
   // journal/tag-pages.md.
@@ -16,6 +19,8 @@ struct PageOptions {
   size_t stripe_bytes = kMiB;  // Two or more whole blocks.
   uint64_t most_bytes = UINT64_MAX;
   size_t most_files = 1024;  // All are open.
+  PageSuccessor successor = PageSuccessor::kMirrors;
+  Duration mirror_interval = 250ms;  // A failover finds behind what was written in about this long.
   // The room that the pages of all loops on this disk take. It may be null if there is one.
   std::shared_ptr<std::atomic<uint64_t>> disk_bytes{};
 };

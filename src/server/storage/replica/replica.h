@@ -54,6 +54,7 @@ class Replica {
   // How many ordered entries it has yet to settle.
   uint64_t lag() const;
   PagePosition page_position() const;
+  bool is_copying_pages() const;
   // False once it has the held records below the trim point, or has found no room for a peer's.
   bool may_need_orphans() const;
   size_t kept_outcomes() const;
