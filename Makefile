@@ -4,6 +4,7 @@ FUZZ_SECONDS ?= 60
 CONFIGURE = cmake -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 # Many tests run a cluster, so each gets two cores.
 CTEST = ctest --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 1) / 2 ))
+fetch = command -v micromamba >/dev/null && micromamba create -q -y -p $(CURDIR)/$@ -c conda-forge $(1)
 # Without this, ccache leaves alone whatever uses a precompiled header.
 export CCACHE_SLOPPINESS = pch_defines,time_macros
 
@@ -12,16 +13,16 @@ export CCACHE_SLOPPINESS = pch_defines,time_macros
 # Each target uses all cores by itself.
 .NOTPARALLEL:
 
-build: build/build.ninja
+build: build/build.ninja .tools/s3
 	ninja -C build -j$(JOBS) metalog
 
 demo: build
 	tools/demo
 
-programs: build/build.ninja
+programs: build/build.ninja .tools/s3
 	ninja -C build -j$(JOBS)
 
-sanitized-programs: build-sanitize/build.ninja
+sanitized-programs: build-sanitize/build.ninja .tools/s3
 	ninja -C build-sanitize -j$(JOBS)
 
 test: test-suites test-cases
@@ -49,6 +50,7 @@ fuzz: build-sanitize/build.ninja
 
 # Makes build/metalog_*.deb and build/libmetalog-dev_*.deb.
 deb: build
+	@test -d .tools/s3 || echo "This package lacks S3, which needs micromamba."
 	cd build && cpack
 
 # From here on, `build` links conda-forge's OpenSSL, whose 512-bit AES makes TLS 1.5 to 2.7 times as cheap. It is not the
@@ -95,13 +97,13 @@ clean:
 	rm -rf build build-sanitize
 
 # Installs and configures all that the checks need, after which they can run side by side.
-prepare: build/build.ninja build-sanitize/build.ninja test-packages typescript .tools/ruff .tools/openssl/lib/libssl.a
+prepare: build/build.ninja build-sanitize/build.ninja test-packages typescript .tools/s3 .tools/ruff .tools/openssl/lib/libssl.a
 	@tools/install-packages tools/lint-packages.txt
 
 packages:
 	@tools/install-packages tools/packages.txt
 
-test-packages: .tools/prometheus .tools/nginx .tools/python node_modules/.package-lock.json
+test-packages: .tools/prometheus .tools/nginx .tools/python .tools/seaweedfs node_modules/.package-lock.json
 	@tools/install-packages tools/test-packages.txt
 
 # Unpacked, since installing them would start servers.
@@ -121,6 +123,13 @@ build-sanitize/build.ninja: | packages
 # For the cases that need a newer Python than Debian's. They are skipped where there is no micromamba.
 .tools/python:
 	-micromamba create -q -y -p $(CURDIR)/.tools/python -c conda-forge python=3.14
+
+# Debian has neither S3's client library nor a server for its tests. Without micromamba, the build lacks S3.
+.tools/s3:
+	@$(call fetch,aws-c-s3=1.0) || echo "This build lacks S3, which needs micromamba. Backups can still go to folders."
+
+.tools/seaweedfs:
+	@$(call fetch,seaweedfs=4) || echo "The tests of S3 need micromamba, and are skipped."
 
 .tools/ruff:
 	micromamba create -q -y -p $(CURDIR)/.tools/ruff -c conda-forge ruff

@@ -40,6 +40,20 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "An engine keeps refusing requests." }
+      - alert: MetalogBackupBehind
+        expr: max(metalog_backup_lag_seconds) > 60
+        labels: { severity: page }
+        annotations: { summary: "Losing the cluster now would lose over a minute of the log." }
+      - alert: MetalogBackupFailing
+        expr: max(metalog_backup_failing) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The backup can't write, sweep or expire its objects." }
+      - alert: MetalogBackupGone
+        expr: count(last_over_time(metalog_backup_lag_seconds[1d])) unless count(metalog_backup_lag_seconds)
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The cluster had a backup within the last day, and no leader reports one now." }
       - alert: MetalogCallsFailing
         expr: metalog_dispatcher_retrying_workflows > 0 and rate(metalog_dispatcher_failed_calls_total[5m]) > 0
         for: 15m

@@ -87,6 +87,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                     .kept_epochs = options_.kept_epochs,
                                     .kept_erasures = options_.kept_erasures,
                                     .erasures_linger = options_.erasures_linger,
+                                    .has_backup = options_.has_backup,
                                     .snapshot_every_entries = options_.snapshot_every_entries,
                                     .file_bytes = options_.metalog_file_bytes});
       case Role::kStorage:

@@ -34,6 +34,7 @@ struct ClusterOptions {
   uint32_t kept_epochs = SequencerOptions().kept_epochs;
   uint32_t kept_erasures = SequencerOptions().kept_erasures;
   Duration erasures_linger{};  // So that short runs compact some.
+  bool has_backup = false;     // The test must then run its copiers.
   uint64_t snapshot_every_entries = 100;
   size_t metalog_file_bytes = 64 * kKiB;
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};

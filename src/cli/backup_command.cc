@@ -1,10 +1,10 @@
-// `metalog backup`: copies a running cluster into a folder.
+// `metalog backup`: copies a running cluster into a folder, or keeps copying it into a bucket.
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
 #include "cli/cluster/local_cluster.h"
 #include "cli/commands.h"
-#include "cli/progress_line.h"
+#include "cli/restore_source.h"
 #include "cli/secret_choice.h"
 #include "cli/validators.h"
 #include "server/node/back_up.h"
@@ -15,7 +15,10 @@ namespace metalog::cli {
 namespace {
 
 struct BackupFlags {
-  std::string folder;
+  BucketPlace place;
+  bool follow = false;
+  std::optional<std::string> keep;
+  std::optional<std::string> sweep;
   std::string dir;
   std::string config;
   std::vector<std::string> endpoints;
@@ -60,12 +63,35 @@ Result<ClusterAccess> find_source(const BackupFlags& flags) {
   return cluster ? Result<ClusterAccess>(source_in(cluster->config())) : cluster.failure();
 }
 
+Status run_follow(const BackupFlags& flags, const ClusterAccess& source, const BackupOptions& copying) {
+  Config config;
+  for (const auto& [name, value] : {std::pair("keep", flags.keep), {"sweep", flags.sweep}}) {
+    if (Status set = value ? assign_setting(config, text("backup.", name, '=', *value)) : Status(); !set)
+      return set;
+  }
+  ContinuousOptions options{
+      .copying = copying, .keep = config.backup.keep, .sweep_interval = config.backup.sweep};
+  options.on_report = [&flags, was_current = false](const wire::BackupReport& report) mutable {
+    Duration lag{};
+    for (const wire::StreamLag& stream : report.lags)
+      lag = std::max(lag, stream.is_known ? stream.lag : Duration::max());
+    const bool is_current = !report.lags.empty() && lag < (was_current ? 60s : 5s);
+    if (std::exchange(was_current, is_current) == is_current) return;
+    std::cout << flags.place.url
+              << (is_current ? " is up to date, and follows the log." : " has fallen behind the log.")
+              << std::endl;
+  };
+  return follow(source, flags.place, std::move(options));
+}
+
 Status run_backup(const BackupFlags& flags) {
   constexpr uint64_t kLeastRate = 64 * kKiB;
   const Result<uint64_t> rate =
       flags.rate ? parse_quantity(*flags.rate, Unit::kBytes) : BackupOptions().bytes_per_second;
   if (!rate) return Failure{"--rate: " + rate.failure().message};
   if (*rate < kLeastRate) return Failure{"--rate: it must be at least 64KiB"};
+  if (flags.place.is_s3() && !flags.follow)
+    return Failure{"a bucket takes only a continuous backup: add --follow"};
   Result<ClusterAccess> source = find_source(flags);
   if (!source) return source.failure();
   flags.secret.apply(source->secret_file);
@@ -78,15 +104,16 @@ Status run_backup(const BackupFlags& flags) {
                         .erasure_pause = std::chrono::seconds(flags.pause_seconds)};
   // A replica keeps trimmed records only for a backup that asks often.
   options.chunk_bytes = std::min<uint64_t>(options.chunk_bytes, *rate / 16);
+  if (flags.follow) return run_follow(flags, *source, options);
   options.on_progress = [&](const BackupProgress& now) {
     line.show(now.copied_entries, now.copied_entries + now.missing_entries,
               text(in_mebibytes(now.copied_bytes), " copied, ", in_mebibytes(now.checked_bytes),
                    " of earlier backups checked"));
   };
-  const Result<BackupSummary> summary = back_up(*source, flags.folder, options);
+  const Result<BackupSummary> summary = back_up(*source, flags.place.url, options);
   if (!summary) return summary.failure();
   std::cout << "Backed up the log through record " << summary->tail << ". Copied "
-            << in_mebibytes(summary->copied_bytes) << ", and " << flags.folder << " holds "
+            << in_mebibytes(summary->copied_bytes) << ", and " << flags.place.url << " holds "
             << in_mebibytes(summary->total_bytes) << ".\n";
   return {};
 }
@@ -97,10 +124,7 @@ void add_backup_command(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
   CLI::App& command =
       *app.add_subcommand("backup", "Copy a running cluster as of one cut, adding to what the folder has");
-  command.add_option("folder", flags->folder, "Where the backup is kept")
-      ->check(no_url())
-      ->required()
-      ->check(not_empty());
+  add_place_options(command, flags->place);
   auto* dir = command
                   .add_option("--dir", flags->dir,
                               text("A local cluster's folder (default ", kDefaultClusterDir, ")"))
@@ -118,15 +142,24 @@ void add_backup_command(CLI::App& app) {
   command.add_option("--rate", flags->rate,
                      "The most that it takes from one storage loop in a second. Default: 6MiB or three "
                      "times the log's growth, and more while the log is quiet or trims outrun it");
-  command.add_flag("--quick", flags->quick, "Checks only the sizes of the files that the folder has");
+  auto* follow =
+      command.add_flag("--follow", flags->follow, "Keeps copying, so that any recent second can be restored");
+  command.add_option("--keep", flags->keep, "How far back a restore can go (default 24h)")->needs(follow);
+  command
+      .add_option("--sweep", flags->sweep, "How often erased bytes are taken out of the backup (default 24h)")
+      ->needs(follow);
+  command.add_flag("--quick", flags->quick, "Checks only the sizes of the files that the folder has")
+      ->excludes(follow);
   command
       .add_option("--timeout", flags->timeout_seconds, "Seconds without progress, after which it gives up")
       ->transform(whole_number(1, 86'400))
+      ->excludes(follow)
       ->capture_default_str();
   command
       .add_option("--pause-erasures", flags->pause_seconds,
                   "The most seconds that erasures may wait for the backup to end")
       ->transform(whole_number(0, 86'400))
+      ->excludes(follow)
       ->capture_default_str();
   on_run(command, [flags] { return run_backup(*flags); });
 }

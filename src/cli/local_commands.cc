@@ -56,6 +56,11 @@ Status check_same_shape(const Config& config, const ShapeFlags& given) {
                    fixed ? "That setting is fixed when a cluster is created"
                          : text("To change the setting, edit ", config.file, ", and run `down` and `up`"));
   }
+  for (const TextSetting& setting : text_settings()) {
+    if (setting.get(wanted) == setting.get(config)) continue;
+    return differs(text(setting.key, " = \"", setting.get(config), '"'),
+                   text("To change the setting, edit ", config.file, ", and run `down` and `up`"));
+  }
   for (const auto& [role, nodes] : flags.nodes) {
     if (nodes && *nodes != static_cast<int>(config.count(role))) {
       return differs(text(config.count(role), ' ', name_of(role), " nodes"),

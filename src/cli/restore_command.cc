@@ -3,22 +3,21 @@
 #include <filesystem>
 
 #include "cli/local_commands.h"
-#include "cli/progress_line.h"
+#include "cli/restore_source.h"
 #include "cli/validators.h"
-#include "server/backup/pieces.h"
 #include "server/backup/restore.h"
 #include "server/node/config_file.h"
 #include "server/node/files.h"
 #include "server/node/local_endpoints.h"
 #include "server/node/machine.h"
 #include "server/node/restore_folders.h"
-#include "server/runtime/real_disk.h"
 
 namespace metalog::cli {
 namespace {
 
 struct RestoreFlags {
-  std::string folder;
+  BucketPlace place;
+  PointFlags point;
   std::string dir = kDefaultClusterDir;
   ShapeFlags shape;
   std::string config;
@@ -30,8 +29,7 @@ struct RestoreFlags {
 
 class RestoreCommand {
  public:
-  RestoreCommand(const RestoreFlags& flags, Disk& folder, const backup::Manifest& manifest)
-      : flags_(flags), folder_(folder), manifest_(manifest) {}
+  RestoreCommand(const RestoreFlags& flags, RestoreSource& source) : flags_(flags), source_(source) {}
 
   Status run() {
     if (flags_.check) return check();
@@ -42,6 +40,8 @@ class RestoreCommand {
   std::string describe_cut() const { return text("the log through record ", manifest_.state.tail()); }
 
   std::string describe_erasures(const backup::OldMetalogs& old) const {
+    if (const std::string listed = source_.describe_erasures(); !listed.empty())
+      return text("Erasures since this point that stay in force: ", old.erasures().size(), ".\n", listed);
     std::string said = text("Erasures since the backup that the old folders list, and that stay in force: ",
                             old.erasures().size(), ".\n");
     if (old.complete_count() > 0 && !old.has_read_an_anchor()) {
@@ -67,16 +67,9 @@ class RestoreCommand {
   }
 
   Status check() {
-    const uint64_t total = manifest_.size_bytes();
-    uint64_t done = 0;
-    for (ShardId shard = 0; shard < manifest_.state.shard_count(); ++shard) {
-      for (backup::ShardReader reader(folder_, manifest_, shard); !reader.done();) {
-        if (Status status = reader.advance(); !status) return status;
-        done += reader.chunk_bytes();
-        line_.show(done, total, in_mebibytes(done) + " checked");
-      }
-    }
-    std::cout << "The backup is sound. It has " << describe_cut() << ", in " << in_mebibytes(total) << ".\n";
+    if (Status sound = source_.check(line_); !sound) return sound;
+    std::cout << "The backup is sound. It has " << describe_cut() << ", in "
+              << in_mebibytes(manifest_.size_bytes()) << ".\n";
     return {};
   }
 
@@ -180,12 +173,13 @@ class RestoreCommand {
       return Failure{
           text("restore ", format_restore_id(*flags_.join),
                " wasn't begun with this backup and this configuration, or was begun by another release: "
-               "check the ID, and give every host the same of all three. Nothing was changed")};
+               "check the ID, and give every host the same of all three",
+               source_.flags_to_join().empty() ? "" : ", and the same --point", ". Nothing was changed")};
     }
     // It comes first, so that the other hosts needn't wait for this one.
     if (!flags_.join && !flags_.config.empty())
       std::cout << "This begins a new restore. On the other hosts, add --join " << format_restore_id(id)
-                << std::endl;
+                << source_.flags_to_join() << std::endl;
     return state;
   }
 
@@ -195,11 +189,17 @@ class RestoreCommand {
     Result<State> state = draw_or_join(config);
     if (!state) return state.failure();
     FolderRestore folders(config, nodes, manifest_, std::move(*state));
-    if (flags_.fences_above) folders.keep_fences_above(*flags_.fences_above);
+    if (flags_.fences_above) folders.old_metalogs().take_fence(*flags_.fences_above);
     const auto progress = [this](uint64_t done, uint64_t total) {
       line_.show(done, total, in_mebibytes(done) + " checked and written");
     };
-    if (Status built = folders.build(folder_, progress); !built) return built;
+    const auto fetch = [&]() -> Result<Disk*> {
+      Result<Disk*> folder =
+          source_.fetch(std::bind_front(&FolderRestore::needs, &folders), folders.scratch_folder(), line_);
+      const Status added = folder ? source_.add_later_history(folders.old_metalogs()) : Status();
+      return added ? folder : added.failure();
+    };
+    if (Status built = folders.build(fetch, progress); !built) return built;
     installed_ = true;
     const Result<std::vector<std::string>> old = folders.install();
     if (!old) return old.failure();
@@ -216,28 +216,28 @@ class RestoreCommand {
   }
 
   const RestoreFlags& flags_;
-  Disk& folder_;
-  const backup::Manifest& manifest_;
+  RestoreSource& source_;
+  const backup::Manifest& manifest_ = source_.manifest();
   ProgressLine line_;
   bool installed_ = false;
 };
 
+// A cluster's file says how to reach its own backup.
+BucketPlace place_of(const RestoreFlags& flags) {
+  BucketPlace place = flags.place;
+  const Result<Config> config =
+      load_config(flags.config.empty() ? LocalCluster::config_file(flags.dir) : flags.config);
+  if (!config || config->backup.place.url != place.url) return place;
+  if (place.endpoint.empty()) place.endpoint = config->backup.place.endpoint;
+  if (place.region.empty()) place.region = config->backup.place.region;
+  return place;
+}
+
 Status run_restore(const RestoreFlags& flags) {
-  const auto folder = RealDisk::for_reading(flags.folder);
-  if (!folder) return folder.failure();
-  const Result<backup::Manifest> manifest = backup::read_finished(**folder);
-  if (!manifest) return Failure{flags.folder + ": " + manifest.failure().message};
-  if (!backup::read_manifest(**folder, backup::kManifestName))
-    std::cerr << "metalog: the backup's manifest is damaged, so its spare copy is used\n";
-  if ((*folder)->open(backup::kUnfinishedName, {}))
-    std::cerr << "metalog: a later backup into this folder is unfinished, so the one before it is used\n";
-  Status status = RestoreCommand(flags, **folder, *manifest).run();
-  if (status || status.failure().error_number != EBADMSG) return status;
-  // Readers take no lock, so that a backup which hangs can't keep a restore waiting.
-  const Result<backup::Manifest> now = backup::read_finished(**folder);
-  if (!now || backup::encode_manifest(*now) == backup::encode_manifest(*manifest)) return status;
-  return Failure{
-      "a newer backup has replaced the one that was being read. Nothing was changed: run this again"};
+  const auto source = RestoreSource::open(place_of(flags), flags.point);
+  if (!source) return source.failure();
+  const Status status = RestoreCommand(flags, **source).run();
+  return status ? status : (*source)->explain(status.failure());
 }
 
 }  // namespace
@@ -245,10 +245,8 @@ Status run_restore(const RestoreFlags& flags) {
 void add_restore_command(CLI::App& app) {
   const auto flags = std::make_shared<RestoreFlags>();
   CLI::App& command = *app.add_subcommand("restore", "Make a stopped or new cluster's data from a backup");
-  command.add_option("folder", flags->folder, "Where the backup is kept")
-      ->check(no_url())
-      ->required()
-      ->check(not_empty());
+  add_place_options(command, flags->place);
+  flags->point.add_to(command);
   CLI::App& local = *command.add_option_group("A local cluster");
   local.add_option("--dir", flags->dir, "The cluster's folder")
       ->check(no_url())

@@ -29,7 +29,7 @@ std::optional<Failure> known_outage(const LocalCluster& local) {
   return std::nullopt;
 }
 
-Result<wire::ClusterStatus> ask(const Target& target, const LocalCluster* local) {
+Result<wire::FullStatus> ask(const Target& target, const LocalCluster* local) {
   if (const auto outage = local != nullptr ? known_outage(*local) : std::nullopt) return *outage;
   Result<client::Options> options = target.options();
   if (!options) return options.failure();
@@ -39,7 +39,7 @@ Result<wire::ClusterStatus> ask(const Target& target, const LocalCluster* local)
     options->silence_limit = 400ms;
   }
   client::Client client(*options);
-  return ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
+  return ask_sequencer(client, wire::FullStatus::command(), wire::FullStatus::from);
 }
 
 // The rest of the status must show even if this shard is down, or a trim has just taken older beats.
@@ -58,7 +58,7 @@ std::optional<dispatcher::Overview> ask_dispatchers(const Target& target, client
 }
 
 Status show(const StatusFlags& flags, const LocalCluster* local) {
-  const Result<wire::ClusterStatus> answer = ask(flags.target, local);
+  const Result<wire::FullStatus> answer = ask(flags.target, local);
   if (!answer && local == nullptr) return answer.failure();
   Survey survey = Survey::of(answer, local);
   if (answer && survey.serving()) survey.workflows = ask_dispatchers(flags.target, flags.check ? 5s : 300ms);

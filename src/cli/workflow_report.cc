@@ -21,13 +21,6 @@ using dispatcher::Phase;
 using dispatcher::Summary;
 using dispatcher::Workflow;
 
-std::string format_time(uint64_t time_ms) {
-  const auto seconds = static_cast<time_t>(time_ms / 1000);
-  tm parts{};
-  gmtime_r(&seconds, &parts);
-  return text(std::put_time(&parts, "%FT%T."), std::setfill('0'), std::setw(3), time_ms % 1000, 'Z');
-}
-
 std::string escaped(Bytes bytes) {
   std::string out;
   append_escaped(out, bytes);
@@ -137,6 +130,13 @@ std::string as_json_text(const Summary& summary, bool is_unserved,
 }
 
 }  // namespace
+
+std::string format_time(uint64_t time_ms) {
+  const auto seconds = static_cast<time_t>(time_ms / 1000);
+  tm parts{};
+  gmtime_r(&seconds, &parts);
+  return text(std::put_time(&parts, "%FT%T."), std::setfill('0'), std::setw(3), time_ms % 1000, 'Z');
+}
 
 std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json) {
   const bool has_timer = until_ms != Workflow::kNoTime;

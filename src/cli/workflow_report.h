@@ -8,6 +8,9 @@
 
 namespace metalog::cli {
 
+// In UTC.
+std::string format_time(uint64_t time_ms);
+
 // `until_ms` may be Workflow::kNoTime.
 std::string line_for(Bytes id, Bytes state, uint64_t until_ms, bool as_json);
 // For a row of the API's list.

@@ -1,1 +1,1 @@
-metalog_test(backup metalog_simrun metalog_backup LONG "RandomBackups.*")
+metalog_test(backup metalog_simrun metalog_buckets LONG "RandomBackups.*")

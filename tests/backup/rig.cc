@@ -5,14 +5,6 @@
 namespace metalog::sim {
 namespace {
 
-std::vector<Member> members_of(SimCluster& cluster) {
-  std::vector<Member> members;
-  for (const Node& node : cluster.nodes()) {
-    if (node.role() != Role::kEngine) members.push_back(node.member);
-  }
-  return members;
-}
-
 // A machine with a copy of the folder, in a world of its own.
 struct Workshop {
   explicit Workshop(const SimCluster& cluster, ClusterId id, const Folder& folder)
@@ -25,6 +17,14 @@ struct Workshop {
 };
 
 }  // namespace
+
+std::vector<Member> members_of(SimCluster& cluster) {
+  std::vector<Member> members;
+  for (const Node& node : cluster.nodes()) {
+    if (node.role() != Role::kEngine) members.push_back(node.member);
+  }
+  return members;
+}
 
 Rig::Rig(const ClusterOptions& cluster_options) : cluster(cluster_options) {
   CHECK(cluster.settle());
@@ -106,6 +106,7 @@ backup::OldMetalogs Rig::read_old_folders(const backup::Manifest& finished,
     Workshop reader(cluster, finished.cluster, node->host().disk().backup());
     old.read(reader.shelf.disk(), node->member.address(), true);
   }
+  if (add_later_history) add_later_history(old);
   return old;
 }
 

@@ -10,6 +10,9 @@
 
 namespace metalog::sim {
 
+// All but the engines.
+std::vector<Member> members_of(SimCluster& cluster);
+
 class Rig {
  public:
   explicit Rig(const ClusterOptions& cluster_options = {});
@@ -50,6 +53,7 @@ class Rig {
       .speeds_up = false, .save_interval = 20ms, .chunk_bytes = 2 * kKiB, .piece_bytes = 8 * kKiB};
   Host* machine = nullptr;
   std::optional<Result<BackupSummary>> outcome;
+  std::function<void(backup::OldMetalogs&)> add_later_history;  // Runs in each host's restore, if it is set.
   size_t complete_metalogs = 0;  // As OldMetalogs counts them, over all hosts of the last restore.
 
  private:

@@ -78,6 +78,8 @@ SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqN
 
 TrueLog::TrueLog(SimCluster& cluster) : cluster_(cluster) {
   cluster.network().add_filter([this](const Host&, const Host&, const Message& message) {
+    for (const Erasures& listed = cluster_.state().erasures(); erasures_.size() < listed.count();)
+      erasures_.push_back(listed.at(erasures_.size() + 1));
     std::vector<Batch> batches;
     if (const auto replicate = message.as<storage::Replicate>()) batches = {replicate->batch};
     if (const auto pulled = message.as<storage::Pulled>()) batches = pulled->batches;
@@ -124,8 +126,10 @@ Records TrueLog::records(const State& cut) const {
     }
   }
   CHECK(numbered.size() == cluster_.state().tail().value);
-  for (auto& [seq, record] : numbered)
-    record.erased = cut.erasures().covers(cluster_.key_of(record.tag), seq);
+  std::map<TagKey, SeqNum> erased;
+  for (const Erasure& erasure : std::span(erasures_).first(std::max(cut.erasures().count(), later_erasures)))
+    erased[erasure.tag] = std::max(erased[erasure.tag], erasure.upto);
+  for (auto& [seq, record] : numbered) record.erased = seq <= erased[cluster_.key_of(record.tag)];
   return numbered;
 }
 

@@ -20,11 +20,13 @@ class TrueLog {
   // Before the cluster's first append. Its shards need followers, and must forget no epoch.
   explicit TrueLog(SimCluster& cluster);
 
-  // They are erased as of the cut.
+  // They are erased as of the cut, and by the first `later_erasures`.
   std::map<SeqNum, Record> records(const State& cut) const;
   // What the changes up to the cut make of each tag's hold.
   std::map<TagKey, storage::Hold> holds(const State& cut) const;
   const Watcher& watcher() const { return cluster_.watcher(); }
+
+  uint64_t later_erasures = 0;
 
  private:
   // All that are ordered.
@@ -33,6 +35,7 @@ class TrueLog {
   std::vector<SeqNum> numbers(ShardId id) const;
 
   SimCluster& cluster_;
+  std::vector<Erasure> erasures_;  // With those that the metalog has dropped.
   std::map<std::tuple<ShardId, Epoch, Offset>, std::string> batches_;
 };
 

@@ -79,11 +79,15 @@ TEST(Config, WhatIsWrittenReadsBack) {
   Config config = *parse_config(kSound, "c.toml");
   config.nodes[0].dir = "a \"b\" \\ 'c' \xc3\xa9 # d";
   config.nodes[1].pinned_shards = {0};
+  config.aliases = "log.example.com,::1";
+  config.backup.place = {"s3://bucket/log", "http://127.0.0.1:8333", "local"};
   for (const Setting& setting : settings()) {
     if (setting.key != "cluster.f") setting.set(config, setting.key == "cluster.shards" ? 1 : setting.most);
   }
   const Result<Config> again = parse_config(format_config(config), "c.toml");
   ASSERT_TRUE(again) << again.failure().message;
+  EXPECT_EQ(again->aliases, config.aliases);
+  EXPECT_EQ(again->backup, config.backup);
   EXPECT_EQ(again->nodes[0].dir, config.nodes[0].dir);
   EXPECT_EQ(again->nodes[1].pinned_shards, config.nodes[1].pinned_shards);
   for (const Setting& setting : settings())

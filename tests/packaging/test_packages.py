@@ -11,6 +11,7 @@ import unittest
 from pathlib import Path
 
 from local_cluster import METALOG, ROOT, LocalCluster
+from seaweed import HAS_S3
 
 BUILD = Path(METALOG).parents[1]
 
@@ -58,6 +59,12 @@ class Packages(unittest.TestCase):
 
     def test_the_server_depends_on_what_functions_and_schedules_need(self) -> None:
         self.assertRegex((self.folder / "metalog/control").read_text(), "Depends: .*ca-certificates, tzdata")
+
+    @unittest.skipUnless(HAS_S3, "S3 needs micromamba")
+    def test_the_server_carries_all_that_s3_needs(self) -> None:
+        libraries = output("ldd", self.root / "usr/lib/metalog/libmetalog_s3.so")
+        self.assertIn(f"{self.root}/usr/lib/metalog/libaws-c-s3", libraries)
+        self.assertNotRegex(libraries, r"not found|\.tools")
 
     @unittest.skipUnless(os.geteuid() == 0, "only root can write the account files")
     def test_installing_makes_the_user(self) -> None:
@@ -108,7 +115,7 @@ class Packages(unittest.TestCase):
         alerts = self.root / "usr/share/metalog/alerts.yml"
         output(ROOT / ".tools/prometheus/usr/bin/promtool", "check", "rules", alerts)
         # Only a cluster with a function has dispatchers. No workflow starts, so nothing is called.
-        cluster = LocalCluster("--function", "unused/=http://127.0.0.1:9/")
+        cluster = LocalCluster("--function", "unused/=http://127.0.0.1:9/", "--set", "backup.url=backup")
         self.addCleanup(cluster.close)
         served = "".join(
             output("curl", "-s", "--noproxy", "*", node["http"] + "/metrics") for node in cluster.nodes()

@@ -58,10 +58,11 @@ std::string name_those_down(const std::vector<NodeSurvey>& nodes) {
 
 }  // namespace
 
-Survey Survey::of(const Result<wire::ClusterStatus>& answer, const LocalCluster* local) {
+Survey Survey::of(const Result<wire::FullStatus>& answer, const LocalCluster* local) {
   Survey survey;
   if (answer) {
-    survey.cluster = *answer;
+    survey.cluster = answer->cluster;
+    survey.backup = answer->backup;
   } else {
     survey.silence = answer.failure().message;
   }
@@ -147,6 +148,8 @@ std::vector<std::string> Survey::problems() const {
     found.push_back(text("the schedule ", json::quoted(prefix), " is overdue by ", late_ms / 1000, " s",
                          cause.empty() ? "" : ": " + cause));
   }
+  if (backup && !backup->problem.empty()) found.push_back("the backup is held up (" + backup->problem + ')');
+  if (backup && backup->lag >= 1min) found.push_back(text("the backup is ", backup->lag / 1s, " s behind"));
   found.insert(found.end(), file_disputes.begin(), file_disputes.end());
   // The sequencers' files are usually alike, and one of them says enough.
   if (file_disputes.empty() && !cluster.additions.mistakes.empty())

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cli/cluster/local_cluster.h"
-#include "common/wire/admin.h"
+#include "common/wire/full_status.h"
 #include "server/workflows/roster/roster.h"
 
 namespace metalog {
@@ -23,7 +23,7 @@ struct NodeSurvey {
 
 struct Survey {
   // `local` may be null.
-  static Survey of(const Result<wire::ClusterStatus>& answer, const LocalCluster* local);
+  static Survey of(const Result<wire::FullStatus>& answer, const LocalCluster* local);
 
   // Every shard takes appends.
   bool serving() const;
@@ -35,6 +35,7 @@ struct Survey {
 
   std::string silence;  // Why the sequencers' view is missing. Empty if it is here.
   wire::ClusterStatus cluster;
+  std::optional<wire::BackupStatus> backup;
   std::optional<Policy> configured;        // In a local cluster's file.
   std::vector<std::string> file_disputes;  // Where that file says what the cluster ignores.
   std::vector<NodeSurvey> nodes;

@@ -70,6 +70,13 @@ Json json_of(const wire::DomainStatus& domain) {
   return {{"name", domain.name}, {"safe_to_stop", domain.safe_to_stop}};
 }
 
+Json json_of(const wire::BackupStatus& backup) {
+  return {{"lag_ms", backup.lag / 1ms},
+          {"catching_up", !backup.is_known},
+          {"unswept_erasures", backup.unswept_erasures},
+          {"problem", or_null(backup.problem)}};
+}
+
 Json json_of(const wire::Twin& twin) { return {{"node", twin.node}, {"host", twin.host}}; }
 
 Json list_of(const auto& items) {
@@ -101,6 +108,7 @@ std::string format_json(const Survey& survey) {
                         ? json_of(cluster.additions.policy.retention, cluster.supplement.id_window)
                         : Json()},
       {"workflows", survey.workflows ? json_of(*survey.workflows) : Json()},
+      {"backup", survey.backup ? json_of(*survey.backup) : Json()},
       {"twins", list_of(cluster.additions.twins)},
       {"crowded_shards", cluster.supplement.crowded_shards},
       {"quotas", Json::parse(http::json_of(cluster.supplement.quotas))},

@@ -81,6 +81,14 @@ std::string line_of(const dispatcher::Overview& overview) {
               is_overdue ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n");
 }
 
+std::string line_of(const wire::BackupStatus& backup) {
+  return text(
+      "Backup: ", backup.is_known ? "" : "catching up, at least ", backup.lag / 1s, '.',
+      backup.lag / 100ms % 10, " s behind",
+      backup.unswept_erasures > 0 ? text(", with ", backup.unswept_erasures, " erasures to sweep") : "",
+      ".\n");
+}
+
 std::string line_of(const std::vector<wire::DomainStatus>& domains) {
   Row safe;
   for (const auto& [name, safe_to_stop] : domains) {
@@ -148,6 +156,7 @@ std::string format_text(const Survey& survey, bool all_shards) {
     }
   }
   if (cluster.supplement.domains.size() > 1) out += line_of(cluster.supplement.domains);
+  if (survey.backup) out += line_of(*survey.backup);
   if (survey.workflows) out += line_of(*survey.workflows);
   std::vector<Row> nodes{
       {"NODE", "STATE", "RELEASE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};

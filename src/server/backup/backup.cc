@@ -12,8 +12,6 @@ namespace backup {
 namespace {
 
 constexpr Duration kProgressInterval = 1s;
-// In that time, for each storage loop. It is a few hundredths of what one can take.
-constexpr uint64_t kQuietRecords = 1000;
 
 class Backup final : public Actor, private Feed::Listener {
  public:
@@ -32,17 +30,9 @@ class Backup final : public Actor, private Feed::Listener {
   }
 
   void receive(Address from, const Message& message) override {
-    if (stage_ == Stage::kEnded || feed_.receive(from, message) || role_of(from) != Role::kStorage) return;
-    if (shared_.failure) return;
-    if (const auto pulled = message.as<storage::Pulled>(); pulled && pulled->shard < shards_.size()) {
-      shards_[pulled->shard].on_pulled(from, *pulled, message.body.size());
-    } else if (const auto page = message.as<storage::PulledMarkers>(); page && page->shard < shards_.size()) {
-      shards_[page->shard].on_markers(from, *page, message.body.size());
-    } else if (const auto held = message.as<storage::PulledHeld>(); held && held->shard < shards_.size()) {
-      shards_[held->shard].on_held(from, *held, message.body.size());
-    } else if (const auto tags = message.as<storage::PulledErased>(); tags && tags->shard < shards_.size()) {
-      shards_[tags->shard].on_erased(from, *tags, message.body.size());
-    }
+    if (stage_ == Stage::kEnded || feed_.receive(from, message) || shared_.failure) return;
+    if (const auto shard = ShardCopy::shard_of(from, message); shard && *shard < shards_.size())
+      shards_[*shard].receive(from, message);
     void_cut_if_outdated();
   }
 
@@ -78,24 +68,8 @@ class Backup final : public Actor, private Feed::Listener {
     std::vector<ShardManifest> shards;
   };
 
-  void on_entry(const Change& /*change*/) override { follow_erasures(); }
-  void on_snapshot() override { follow_erasures(); }
-
-  // The metalog drops an erasure once the storage loops have purged it, which the folder has yet to do.
-  void follow_erasures() {
-    const State& state = feed_.state();
-    shared_.hasher = state.hasher(shared_.env.cluster);
-    const Erasures& listed = state.erasures();
-    Erasures& followed = shared_.erasures;
-    if (followed.count() < listed.compacted() || followed.count() > listed.count()) followed = listed;
-    while (followed.count() < listed.count()) {
-      const Erasure& next = listed.at(followed.count() + 1);
-      // Once a tag's erasure is compacted, an older call may be ordered again, and must not hide it.
-      const Erasure* earlier = followed.find(next.tag);
-      followed.add(earlier != nullptr && earlier->upto > next.upto ? *earlier : next, state.home_of(next.tag),
-                   listed.upto());
-    }
-  }
+  void on_entry(const Change& /*change*/) override { shared_.follow_erasures(); }
+  void on_snapshot() override { shared_.follow_erasures(); }
 
   // The markers that a shard is about to copy will be newer than the cut.
   void void_cut_if_outdated() {
@@ -111,8 +85,7 @@ class Backup final : public Actor, private Feed::Listener {
       stage_ = Stage::kCopyingToCut;
     }
     if (stage_ == Stage::kFencingAgain && feed_.fenced() >= ticket_) move_cut_past_erasures();
-    shared_.link_is_slow =
-        std::ranges::any_of(shared_.sources, [](const auto& item) { return item.second.is_in_transit(); });
+    shared_.look_at_link();
     Time next = kNever;
     if (stage_ != Stage::kFinishing) {
       next = shared_.chase.poll(feed_.upstream().leader());
@@ -272,12 +245,7 @@ class Backup final : public Actor, private Feed::Listener {
     report_at_ = env_.now + kProgressInterval;
     const SeqNum tail = feed_.state().tail();
     BackupProgress& progress = shared_.progress;
-    const uint64_t appended = tail - std::exchange(reported_tail_, tail);
-    shared_.quiet = appended < kQuietRecords * shared_.first_sources.size();
-    if (progress.copied_entries > 0 && !shared_.first_sources.empty()) {
-      const uint64_t grown_bytes = appended * (shared_.copied_entry_bytes / progress.copied_entries);
-      shared_.growth_bytes_per_second = grown_bytes / (kProgressInterval / 1s) / shared_.first_sources.size();
-    }
+    shared_.note_growth((tail - std::exchange(reported_tail_, tail)) / (kProgressInterval / 1s));
     progress.missing_entries = 0;
     for (size_t id = 0; id < shards_.size(); ++id) {
       progress.missing_entries += target_of(id) - std::min(target_of(id), shards_[id].manifest().end());

@@ -108,24 +108,41 @@ void OldMetalogs::take_erasures(const Erasures& listed, const wire::Carried& car
   for (const Erasure& erasure : carried.erasures) take_erasure(erasure);
 }
 
-void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures& listed,
-                                const wire::Carried& carried) {
+void OldMetalogs::read_listed(const Incarnations& incarnations, MetaIndex index, uint64_t first,
+                              const std::vector<Erasure>& erasures) {
+  reading_ = kBucketsList;
+  const bool continues = continues_cut(incarnations, index);
+  const SeqNum shared = continues ? SeqNum() : shared_with(incarnations, false);
+  for (size_t at = 0; at < erasures.size(); ++at) {
+    if (!continues) note_stranded(erasures[at], shared);
+    if (continues && first + at > manifest_.state.erasures().count()) take_erasure(erasures[at]);
+  }
+}
+
+SeqNum OldMetalogs::shared_with(const Incarnations& incarnations, bool only_by_restore) const {
   const Incarnations& own = manifest_.state.incarnations();
   const auto last_shared = std::find_if(incarnations.kept.rbegin(), incarnations.kept.rend(),
                                         [&](const auto& one) { return own.knows(one.id); });
-  if (last_shared == incarnations.kept.rend()) return;
+  if (last_shared == incarnations.kept.rend()) return {};
   const auto parted = last_shared.base();
-  if (parted == incarnations.kept.end() || !is_of_restore(parted->id)) return;
+  if (parted == incarnations.kept.end() || (only_by_restore && !is_of_restore(parted->id))) return {};
   const auto own_next = std::next(own.find(last_shared->id));
-  const SeqNum shared = std::min(parted->tail_before,
-                                 own_next == own.kept.end() ? manifest_.state.tail() : own_next->tail_before);
-  const auto note = [&](const Erasure& erasure) {
-    const SeqNum upto = std::min(erasure.upto, shared);
-    if (upto != SeqNum() && !manifest_.state.erasures().covers(erasure.tag, upto))
-      stranded_.push_back({reading_, erasure.tag, upto});
-  };
-  for (uint64_t number = listed.compacted() + 1; number <= listed.count(); ++number) note(listed.at(number));
-  std::ranges::for_each(carried.erasures, note);
+  return std::min(parted->tail_before,
+                  own_next == own.kept.end() ? manifest_.state.tail() : own_next->tail_before);
+}
+
+void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures& listed,
+                                const wire::Carried& carried) {
+  const SeqNum shared = shared_with(incarnations, true);
+  for (uint64_t number = listed.compacted() + 1; number <= listed.count(); ++number)
+    note_stranded(listed.at(number), shared);
+  for (const Erasure& erasure : carried.erasures) note_stranded(erasure, shared);
+}
+
+void OldMetalogs::note_stranded(const Erasure& erasure, SeqNum shared) {
+  const SeqNum upto = std::min(erasure.upto, shared);
+  if (upto != SeqNum() && !manifest_.state.erasures().covers(erasure.tag, upto))
+    stranded_.push_back({reading_, erasure.tag, upto});
 }
 
 std::set<std::string> OldMetalogs::folders_with_stranded_erasures() const {
@@ -151,7 +168,7 @@ void OldMetalogs::take_erasure(const Erasure& found) {
 
 void OldMetalogs::take_fence(uint64_t fence) {
   has_read_fences_ = true;
-  last_fence_ = std::max(last_fence_, fence);
+  raise_fence(fence);
 }
 
 wire::Carried OldMetalogs::carried_to(const State& restored) const {

@@ -12,6 +12,9 @@
 
 namespace metalog::backup {
 
+// Stands among the folders' names.
+inline constexpr const char* kBucketsList = "the backup itself";
+
 class OldMetalogs {
  public:
   // A sequencer gives each of its files `file_bytes` before it writes to them.
@@ -20,13 +23,20 @@ class OldMetalogs {
   // Blocks, and changes no file. A folder that can't be read adds nothing, and one whose history isn't the
   // backup's adds no erasures. `is_newest` unless an earlier restore has set it aside.
   void read(Disk& folder, Address loop, bool is_newest, const std::string& name = "");
+  // The same for erasures that a bucket lists, from that number on. The rest is of the State that had them.
+  void read_listed(const Incarnations& incarnations, MetaIndex index, uint64_t first,
+                   const std::vector<Erasure>& erasures);
   // Once all are read: the names of those with an erasure that this restore would undo. It followed the
   // restore of another backup, and may cover records that this one has too. But its boundary is a place in
   // the other history's logs, so it can't be carried.
   std::set<std::string> folders_with_stranded_erasures() const;
+  void forget_stranded(const std::string& name) {
+    std::erase_if(stranded_, [&](const Stranded& one) { return one.folder == name; });
+  }
 
-  // The new history's fences go on above this one too.
+  // The new history's fences go on above this one too. With the first, they need no clock.
   void take_fence(uint64_t fence);
+  void raise_fence(uint64_t fence) { last_fence_ = std::max(last_fence_, fence); }
 
   // For the new folders of the restore that begins this State.
   wire::Carried carried_to(const State& restored) const;
@@ -62,6 +72,10 @@ class OldMetalogs {
   bool continues_cut(const Incarnations& incarnations, MetaIndex index) const;
   void take_erasures(const Erasures& listed, const wire::Carried& carried);
   void note_stranded(const Incarnations& incarnations, const Erasures& listed, const wire::Carried& carried);
+  // The records up to this one are in both histories. Zero if that one didn't leave the backup's by its own
+  // act.
+  SeqNum shared_with(const Incarnations& incarnations, bool only_by_restore) const;
+  void note_stranded(const Erasure& erasure, SeqNum shared);
   void take_erasure(const Erasure& found);
   bool has_gap(const Erasures& listed) const { return listed.outdates(manifest_.state.erasures().count()); }
   bool is_lost(const wire::SeenEntry& seen) const;

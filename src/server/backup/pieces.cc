@@ -59,14 +59,14 @@ Status read_chunk(Disk& folder, ShardId shard, const Piece& piece, Piece& read, 
 
 }  // namespace
 
-Status append_chunk(Disk& folder, ShardId shard, Piece& piece, Bytes body) {
+Status append_chunk(Disk& folder, ShardId shard, Piece& piece, Bytes body, bool durably) {
   CHECK(body.size() <= kMaxMessageBytes);
   const auto file = folder.open(piece.name(shard), {.create = piece.size_bytes == 0});
   if (!file) return file.failure();
   const ChunkHeader header{checksum_after(piece, body), static_cast<uint32_t>(body.size())};
   if (Status status = (*file)->write(piece.size_bytes, encoded(header)); !status) return status;
   if (Status status = (*file)->write(piece.size_bytes + kHeaderBytes, body); !status) return status;
-  if (Status status = (*file)->sync(); !status) return status;
+  if (Status status = durably ? (*file)->sync() : Status(); !status) return status;
   extend(piece, body, header.checksum);
   return {};
 }

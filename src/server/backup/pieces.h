@@ -5,8 +5,8 @@
 
 namespace metalog::backup {
 
-// Adds a chunk to the piece, durably, and updates `piece`. An empty one gets its file.
-Status append_chunk(Disk& folder, ShardId shard, Piece& piece, Bytes body);
+// Adds a chunk to the piece, and updates `piece`. An empty one gets its file.
+Status append_chunk(Disk& folder, ShardId shard, Piece& piece, Bytes body, bool durably = true);
 
 // A file that is missing, short or changed fails with EBADMSG.
 Status check_piece(Disk& folder, ShardId shard, const Piece& piece);

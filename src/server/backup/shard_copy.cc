@@ -2,7 +2,6 @@
 
 #include "common/base/backoff.h"
 #include "server/backup/pieces.h"
-#include "server/storage/erase/redaction.h"
 
 namespace metalog::backup {
 namespace {
@@ -13,6 +12,8 @@ constexpr unsigned kMaxDoublings = 4;
 constexpr Duration kFirstPause = 10ms;
 // Markers come from one replica, which says nothing once it has deleted the log that follows them.
 constexpr unsigned kMarkerTries = 4;
+// In a second, for each storage loop. It is a few hundredths of what one can take.
+constexpr uint64_t kQuietRecords = 1000;
 constexpr unsigned kQuietDoublings = 3;
 constexpr uint64_t kTimesTheLogsGrowth = 3;
 constexpr unsigned kMaxOvertaken = 16;
@@ -39,9 +40,71 @@ std::string encode_redacted(std::vector<Batch> batches, const storage::Redactor&
 
 }  // namespace
 
+std::string redacted(ChunkKind kind, Bytes body, Offset end, const storage::Redactor& redactor) {
+  if (std::string chunks; kind == ChunkKind::kHeld)
+    return std::string(redactor.clean_chunks(body, end.value - body.size(), chunks));
+  const auto batches = kind == ChunkKind::kLog ? decode<std::vector<Batch>>(body) : std::nullopt;
+  return batches ? encode_redacted(*batches, redactor) : std::string(body);
+}
+
+void add_erasure(Erasures& erasures, const Erasure& next, const State& state) {
+  const Erasure* earlier = erasures.find(next.tag);
+  erasures.add(earlier != nullptr && earlier->upto > next.upto ? *earlier : next, state.home_of(next.tag),
+               std::max(erasures.upto(), next.upto));
+}
+
+// The metalog drops an erasure once the storage loops have purged it, which the backup has yet to do.
+void Shared::follow_erasures() {
+  hasher = state.hasher(env.cluster);
+  const Erasures& listed = state.erasures();
+  if (erasures.count() < listed.compacted() || erasures.count() > listed.count()) erasures = listed;
+  while (erasures.count() < listed.count()) add_erasure(erasures, listed.at(erasures.count() + 1), state);
+}
+
+void Shared::note_growth(uint64_t records) {
+  quiet = records < kQuietRecords * first_sources.size();
+  if (progress.copied_entries > 0 && !first_sources.empty())
+    growth_bytes_per_second = records * (copied_entry_bytes / progress.copied_entries) / first_sources.size();
+}
+
+void Shared::look_at_link() {
+  link_is_slow = std::ranges::any_of(sources, [](const auto& item) { return item.second.is_in_transit(); });
+}
+
 void Shared::note_progress() {
   progressed_at = env.now;
   for (const auto& [loop, source] : sources) progressed_at = std::max(progressed_at, source.rested_at());
+}
+
+ShardCopy::ShardCopy(Shared& shared, ShardId shard, ChunkSink& sink, std::optional<Offset> from)
+    : shared_(shared), shard_(shard), job_(shared.env), sink_(&sink) {
+  if (from) {
+    manifest_.base.extent.length = *from;
+    stage_ = Stage::kLog;
+  } else {
+    // Replicas have different bases, and the caller tries again if this one's is too old.
+    const std::vector<Address>& replicas = shared.state.shard(shard).replicas;
+    source_ = replicas[shared.env.random.below(replicas.size())];
+  }
+}
+
+std::optional<ShardId> ShardCopy::shard_of(Address from, const Message& message) {
+  Bytes body = message.body;
+  ShardId shard = 0;
+  return role_of(from) == Role::kStorage && take(body, shard) ? std::optional(shard) : std::nullopt;
+}
+
+void ShardCopy::receive(Address from, const Message& message) {
+  const size_t size_bytes = message.body.size();
+  if (const auto pulled = message.as<storage::Pulled>()) return on_pulled(from, *pulled, size_bytes);
+  if (const auto page = message.as<storage::PulledMarkers>()) return on_markers(from, *page, size_bytes);
+  if (const auto page = message.as<storage::PulledHeld>()) return on_held(from, *page, size_bytes);
+  if (const auto page = message.as<storage::PulledErased>()) on_erased(from, *page, size_bytes);
+}
+
+void ShardCopy::set_paced(bool is_paced) {
+  if (is_paced != is_paced_) drop_request();
+  is_paced_ = is_paced;
 }
 
 Time ShardCopy::poll(Offset target) {
@@ -62,7 +125,7 @@ Time ShardCopy::poll_request() {
   if (now < paused_until_) return paused_until_;
   if (request_ && now >= give_up_at()) try_elsewhere();
   if (source_ == Address{}) choose_first_source();
-  Source& source = shared_.source(source_);
+  Source& source = shared_.source(source_, is_paced_);
   if (!request_) request_ = Request{source.line_up(), now};
   if (!request_->sent_at && source.may_ask(request_->place)) {
     ask();
@@ -75,7 +138,7 @@ Time ShardCopy::poll_request() {
 
 // While a loop sends other answers, this one may be behind them, and another copy would only queue too.
 Time ShardCopy::give_up_at() const {
-  const Source& source = shared_.source(source_);
+  const Source& source = shared_.source(source_, is_paced_);
   const bool passed_over = request_->sent_at && source.has_passed_over(*request_->sent_at);
   const Time since = passed_over ? request_->since : std::max(request_->since, source.silent_since());
   // On a slow link, it may also be behind those of other loops.
@@ -83,7 +146,7 @@ Time ShardCopy::give_up_at() const {
 }
 
 void ShardCopy::drop_request() {
-  if (request_) shared_.source(source_).leave(request_->place);
+  if (request_) shared_.source(source_, is_paced_).leave(request_->place);
   request_.reset();
 }
 
@@ -137,11 +200,8 @@ void ShardCopy::redact(size_t number) {
   const uint64_t begin = is_held && among_held > 0 ? manifest_.held[among_held - 1].end.value : 0;
   const auto redact = [erasures = shared_.at_cut, hasher = shared_.hasher, is_held, begin](
                           Bytes body, uint64_t position) {
-    const storage::Redactor redactor(*erasures, hasher);
-    if (std::string chunks; is_held)
-      return std::string(redactor.clean_chunks(body, begin + position, chunks));
-    const auto batches = decode<std::vector<Batch>>(body);
-    return batches ? encode_redacted(*batches, redactor) : std::string(body);
+    return redacted(is_held ? ChunkKind::kHeld : ChunkKind::kLog, body,
+                    Offset(begin + position + body.size()), {*erasures, hasher});
   };
   job_.start([&folder = shared_.env.disk(), shard = shard_, piece, id = shared_.env.random.next(),
               redact] { return redact_piece(folder, shard, *piece, id, redact); },
@@ -173,7 +233,8 @@ void ShardCopy::enter(Stage stage) {
 void ShardCopy::choose_first_source() {
   const ShardState& shard = shared_.state.shard(shard_);
   source_ = std::ranges::min(shard.replicas, {}, [&](Address replica) {
-    return std::pair(replica == shard.primary, shared_.first_sources[replica]);
+    return std::tuple(with_loop(replica, 0) != shared_.own_node, replica == shard.primary,
+                      shared_.first_sources[replica]);
   });
   ++shared_.first_sources[source_];
 }
@@ -209,11 +270,12 @@ void ShardCopy::try_elsewhere() {
 void ShardCopy::charge(Address from, size_t size_bytes, bool was_read) {
   const BackupOptions& options = shared_.options;
   const uint64_t least_bytes = was_read ? options.chunk_bytes / kLeastPartOfChunk : 0;
-  const uint64_t cost = shared_.chase.lifts_rate() ? 0 : std::max<uint64_t>(size_bytes, least_bytes);
+  const uint64_t cost =
+      !is_paced_ || shared_.chase.lifts_rate() ? 0 : std::max<uint64_t>(size_bytes, least_bytes);
   const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
   const uint64_t needed = options.speeds_up ? kTimesTheLogsGrowth * shared_.growth_bytes_per_second : 0;
-  shared_.source(from).on_answer(Duration(1s) * cost / std::max(options.bytes_per_second, needed) /
-                                 (1 << doublings));
+  shared_.source(from, is_paced_)
+      .on_answer(Duration(1s) * cost / std::max(options.bytes_per_second, needed) / (1 << doublings));
 }
 
 void ShardCopy::on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes) {
@@ -246,7 +308,8 @@ void ShardCopy::take_batches(const storage::Pulled& pulled) {
   }
   failures_ = 0;
   shared_.progress.copied_entries += end - manifest_.end();
-  write(manifest_.log, encode_redacted(batches, {shared_.erasures, shared_.hasher}), end);
+  shared_.erasures_of_sources = std::max(shared_.erasures_of_sources, pulled.erasures);
+  write(ChunkKind::kLog, manifest_.log, encode_redacted(batches, {shared_.erasures, shared_.hasher}), end);
 }
 
 void ShardCopy::begin_markers(Address source, const storage::TruncationPoint& base) {
@@ -293,7 +356,7 @@ void ShardCopy::on_markers(Address from, const storage::PulledMarkers& page, siz
   if (adds && !page.next && has_many_outdated_markers()) return begin_all_markers();
   if (!unwritten.empty() &&
       (!page.next || unwritten.size() * sizeof(Marker) >= shared_.options.chunk_bytes)) {
-    write(markers_.next.markers, encoded(std::exchange(unwritten, {})), Offset());
+    write(ChunkKind::kMarkers, markers_.next.markers, encoded(std::exchange(unwritten, {})), Offset());
   }
 }
 
@@ -315,10 +378,11 @@ void ShardCopy::on_held(Address from, const storage::PulledHeld& page, size_t si
   next.outcomes = page.outcomes;
   next.holds.file.size_bytes = page.from + page.chunks.size();
   markers_.has_held = page.is_last();
-  std::string redacted;
-  const Bytes chunks =
-      storage::Redactor(shared_.erasures, shared_.hasher).clean_chunks(page.chunks, page.from, redacted);
-  if (!chunks.empty()) write(next.held, std::string(chunks), Offset(next.holds.file.size_bytes));
+  shared_.erasures_of_sources = std::max(shared_.erasures_of_sources, page.erasures);
+  if (page.chunks.empty()) return;
+  const Offset end(next.holds.file.size_bytes);
+  write(ChunkKind::kHeld, next.held,
+        redacted(ChunkKind::kHeld, page.chunks, end, {shared_.erasures, shared_.hasher}), end);
 }
 
 void ShardCopy::on_erased(Address from, const storage::PulledErased& page, size_t size_bytes) {
@@ -343,7 +407,7 @@ void ShardCopy::end_markers() {
   enter(Stage::kLog);
 }
 
-void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) {
+void ShardCopy::write(ChunkKind kind, std::vector<Piece>& pieces, std::string body, Offset end) {
   const uint64_t shard_bytes = std::max(manifest_.size_bytes(), markers_.next.size_bytes());
   const uint64_t full_bytes =
       std::min(shared_.options.piece_bytes, std::max(kLeastFullPieceBytes, shard_bytes / kPiecesPerShard));
@@ -353,15 +417,21 @@ void ShardCopy::write(std::vector<Piece>& pieces, std::string body, Offset end) 
   piece->end = end;
   if (fresh) piece->erasures = shared_.erasures.count();
   const uint64_t size_before = piece->size_bytes;
+  const auto done = [this, &pieces, piece, fresh, size_before](const Status& status) {
+    if (!status) return shared_.fail(status.failure());
+    (fresh ? pieces.emplace_back() : pieces.back()) = *piece;
+    open_piece_ = piece->id;
+    shared_.progress.copied_bytes += piece->size_bytes - size_before;
+    shared_.note_progress();
+  };
+  if (sink_ != nullptr) {
+    piece->size_bytes += body.size();
+    sink_->add(shard_, kind, *piece, std::move(body));
+    return done({});
+  }
   job_.start([&folder = shared_.env.disk(), shard = shard_, piece,
               body = std::move(body)] { return append_chunk(folder, shard, *piece, body); },
-             [this, &pieces, piece, fresh, size_before](const Status& status) {
-               if (!status) return shared_.fail(status.failure());
-               (fresh ? pieces.emplace_back() : pieces.back()) = *piece;
-               open_piece_ = piece->id;
-               shared_.progress.copied_bytes += piece->size_bytes - size_before;
-               shared_.note_progress();
-             });
+             done);
 }
 
 }  // namespace metalog::backup

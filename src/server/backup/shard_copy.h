@@ -7,20 +7,45 @@
 #include "server/backup/job.h"
 #include "server/backup/manifest.h"
 #include "server/backup/source.h"
+#include "server/storage/erase/redaction.h"
 
 namespace metalog::backup {
+
+enum class ChunkKind : uint8_t { kMarkers, kHeld, kLog, kBase };
+
+// Takes a copy's chunks in place of the Env's folder.
+class ChunkSink {
+ public:
+  virtual ~ChunkSink() = default;
+  // The piece already ends with this chunk.
+  virtual void add(ShardId shard, ChunkKind kind, const Piece& piece, std::string body) = 0;
+};
+
+// The chunk's body without erased data. `end` is its piece's, with this chunk.
+std::string redacted(ChunkKind kind, Bytes body, Offset end, const storage::Redactor& redactor);
+// Once a tag's erasure is compacted, an older call may be ordered again, and must not hide it.
+void add_erasure(Erasures& erasures, const Erasure& next, const State& state);
 
 // What the copies of all shards share.
 struct Shared {
   void fail(const Failure& why) { failure = failure.value_or(why); }
-  Source& source(Address loop) { return sources.try_emplace(loop, env, loop).first->second; }
+  Source& source(Address loop, bool is_paced) {
+    return sources.try_emplace({loop, is_paced}, env, loop).first->second;
+  }
   // The wait for the rate that follows doesn't count toward the timeout.
   void note_progress();
+  // After each change of the State.
+  void follow_erasures();
+  // Once a second: so many records were appended to the shards that are copied.
+  void note_growth(uint64_t records);
+  // Before the copies are polled.
+  void look_at_link();
 
   Env& env;
   const BackupOptions& options;
   const State& state;
-  std::map<Address, Source> sources;
+  Address own_node{};  // Its replicas are asked first.
+  std::map<std::pair<Address, bool>, Source> sources;
   std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
   bool quiet = false;                       // Few records are being appended.
   uint64_t growth_bytes_per_second = 0;     // Of the log, for each source.
@@ -28,6 +53,7 @@ struct Shared {
   bool link_is_slow = false;  // Some source is in transit.
   // Those of `state`, with the ones that it has compacted since the copying began.
   Erasures erasures;
+  uint64_t erasures_of_sources = 0;  // What was copied may lack the data of so many.
   TagHasher hasher;
   std::shared_ptr<const Erasures> at_cut;  // Null until there is a cut.
   Chase chase{env, options};
@@ -38,10 +64,19 @@ struct Shared {
 
 class ShardCopy {
  public:
+  // Adds to what the folder has.
   ShardCopy(Shared& shared, ShardId shard, ShardManifest manifest)
       : shared_(shared), shard_(shard), manifest_(std::move(manifest)), job_(shared.env) {}
+  // Copies the log from `from` on, and is of no more use once it lacks markers. Without `from`, it copies the
+  // markers of some replica. Either may be destroyed at any time.
+  ShardCopy(Shared& shared, ShardId shard, ChunkSink& sink, std::optional<Offset> from);
+  ShardCopy(const ShardCopy&) = delete;
+  ~ShardCopy() { drop_request(); }
 
-  // All that this names is durable, and the markers are whole.
+  // Empty unless the message may be an answer to a copy.
+  static std::optional<ShardId> shard_of(Address from, const Message& message);
+
+  // All that this names is durable or in the sink, and the markers are whole.
   const ShardManifest& manifest() const { return manifest_; }
   // They were copied before the markers, so a cut has all their erasures.
   const std::vector<Marker>& erased_tags() const { return erased_tags_; }
@@ -53,10 +88,11 @@ class ShardCopy {
     return has_markers() && !job_.running() && manifest_.end() == length && !first_unredacted();
   }
 
-  void on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes);
-  void on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes);
-  void on_held(Address from, const storage::PulledHeld& page, size_t size_bytes);
-  void on_erased(Address from, const storage::PulledErased& page, size_t size_bytes);
+  bool is_probing() const { return stage_ == Stage::kProbing; }
+  // One that isn't paced neither keeps to the rate, nor waits for those that do.
+  void set_paced(bool is_paced);
+
+  void receive(Address from, const Message& message);
   // It copies the log up to `target`, which is an ordered length. Returns when to call it again.
   Time poll(Offset target);
 
@@ -86,6 +122,10 @@ class ShardCopy {
     std::optional<uint64_t> sent_at;  // By the count of the source's answers.
   };
 
+  void on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes);
+  void on_markers(Address from, const storage::PulledMarkers& page, size_t size_bytes);
+  void on_held(Address from, const storage::PulledHeld& page, size_t size_bytes);
+  void on_erased(Address from, const storage::PulledErased& page, size_t size_bytes);
   void check_next_piece();
   // The number of the first piece that may have data which is erased as of the cut.
   std::optional<size_t> first_unredacted() const;
@@ -99,7 +139,7 @@ class ShardCopy {
   bool has_many_outdated_markers() const;
   void end_markers();
   void take_batches(const storage::Pulled& pulled);
-  void write(std::vector<Piece>& pieces, std::string body, Offset end);
+  void write(ChunkKind kind, std::vector<Piece>& pieces, std::string body, Offset end);
   void choose_first_source();
   Time poll_request();
   Time give_up_at() const;
@@ -112,6 +152,8 @@ class ShardCopy {
   const ShardId shard_;
   ShardManifest manifest_;
   Job job_;
+  ChunkSink* const sink_ = nullptr;
+  bool is_paced_ = true;
   Stage stage_ = Stage::kChecking;
   size_t checked_ = 0;  // Pieces.
   MarkerCopy markers_;

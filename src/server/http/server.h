@@ -15,11 +15,15 @@
 #include "server/runtime/system.h"
 #include "server/workflows/roster/roster.h"
 
+namespace metalog::wire {
+struct FullStatus;
+}
+
 namespace metalog::http {
 
 // Gives the JSON of `metalog status`.
 using StatusRenderer =
-    std::function<std::string(const wire::ClusterStatus&, std::optional<dispatcher::Overview>)>;
+    std::function<std::string(const wire::FullStatus&, std::optional<dispatcher::Overview>)>;
 
 struct ServerOptions {
   HealthSource health;

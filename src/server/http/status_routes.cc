@@ -1,5 +1,6 @@
 // The routes that describe the cluster, and the caller's own token.
 #include "client/json/answers.h"
+#include "common/wire/full_status.h"
 #include "server/http/route.h"
 
 namespace metalog::http {
@@ -24,13 +25,13 @@ void describe_cluster(const ServerOptions& options, Exchange& exchange) {
   if (session == nullptr) return;
   const auto on_status = [&options, session, respond = exchange.respond](const Reply<std::string>& reply) {
     if (!reply) return respond(failure(reply.error()));
-    const std::optional<wire::ClusterStatus> status = decode<wire::ClusterStatus>(*reply);
+    const std::optional<wire::FullStatus> status = wire::FullStatus::from(*reply);
     if (!status) return respond(failure(client::ErrorCode::kInvalid, "the leader's answer is malformed"));
     read_overview(*session, 64, [&options, respond, cluster = *status](std::optional<Overview> workflows) {
       respond({200, options.render_status(cluster, std::move(workflows))});
     });
   };
-  session->admin(encoded(wire::Command(wire::StatusCommand())), on_status, exchange.timeout);
+  session->admin(encoded(wire::FullStatus::command()), on_status, exchange.timeout);
 }
 
 std::string json_of(const std::vector<std::string>& prefixes) {

@@ -1,2 +1,2 @@
 metalog_library(node metalog_runtime metalog_client metalog_http
-  metalog_sequencer metalog_storage metalog_engine metalog_relay metalog_backup)
+  metalog_sequencer metalog_storage metalog_engine metalog_relay metalog_buckets)

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
+#include "server/backup/continuous/layout.h"
+#include "server/node/backup_thread.h"
 #include "server/runtime/socket.h"
 
 namespace metalog {
@@ -18,9 +21,16 @@ Result<Fd> lock_backups(const std::string& folder) {
                               : system_failure("can't lock " + path);
 }
 
+// A restore couldn't tell which of the two is meant.
+Status refuse_if_there(const std::string& folder, const char* name, const char* kind) {
+  if (access(text(folder, '/', name).c_str(), F_OK) != 0) return {};
+  return Failure{text(folder, " holds a ", kind, " backup, and is left as it is: back up into another")};
+}
+
 }  // namespace
 
 Result<BackupSummary> back_up(const ClusterAccess& source, const std::string& folder, BackupOptions options) {
+  if (Status free = refuse_if_there(folder, backup::kLivesFolder, "continuous"); !free) return free.failure();
   raise_file_limit();
   Visitor visitor("backup");
   if (Status connected = visitor.connect(source); !connected) return connected.failure();
@@ -40,6 +50,29 @@ Result<BackupSummary> back_up(const ClusterAccess& source, const std::string& fo
   };
   if (Status ended = visitor.run(make, std::move(*disk)); !ended) return ended.failure();
   return summary;
+}
+
+Status follow(const ClusterAccess& source, const BucketPlace& place, ContinuousOptions options) {
+  if (Status free = place.is_s3() ? Status() : refuse_if_there(place.url, backup::kManifestName, "single");
+      !free)
+    return free;
+  const auto bucket = open_bucket(place);
+  if (!bucket) return bucket.failure();
+  raise_file_limit();
+  Visitor visitor("backup");
+  if (Status connected = visitor.connect(source); !connected) return connected;
+  options.bucket = bucket->get();
+  options.copying.seeds = visitor.members();
+  const auto make = [&](Env& env, const Visitor::End& end) {
+    ContinuousOptions own = options;
+    own.on_report = [&options, end, has_begun = false](const wire::BackupReport& report) mutable {
+      has_begun |= report.life > 0;
+      if (!has_begun && !report.problem.empty()) return end(Failure{report.problem});
+      options.on_report(report);
+    };
+    return make_continuous_backup(env, own);
+  };
+  return visitor.run(make, disk_for_bucket_jobs());
 }
 
 }  // namespace metalog

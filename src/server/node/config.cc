@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/split.hpp>
 #include <filesystem>
 #include <map>
 
@@ -76,6 +77,29 @@ const std::array kSettings{
     setting("dispatcher.concurrency", kCount, 1, 100'000, FIELD(function_defaults.concurrency)),
     setting("dispatcher.timeout", kNanoseconds, number_of(100ms), number_of(24h),
             FIELD(function_defaults.timeout)),
+    setting("backup.keep", kNanoseconds, number_of(1s), kCentury, FIELD(backup.keep)),
+    setting("backup.sweep", kNanoseconds, number_of(1s), kCentury, FIELD(backup.sweep)),
+};
+
+std::string flaw_of_aliases(Bytes aliases) {
+  for (const std::string& alias : split_aliases(aliases)) {
+    if (const auto endpoint =
+            Endpoint::parse(text(alias.find(':') == Bytes::npos ? alias : '[' + alias + ']', ":1"));
+        !endpoint)
+      return "must be hosts' names or addresses, with commas between them";
+  }
+  return "";
+}
+
+constexpr TextSetting text_setting(Bytes key, auto field, std::string (*flaw_of)(Bytes)) {
+  return {key, field, field, flaw_of};
+}
+
+const std::array kTextSettings{
+    text_setting("cluster.aliases", FIELD(aliases), flaw_of_aliases),
+    text_setting("backup.url", FIELD(backup.place.url), flaw_of_place),
+    text_setting("backup.endpoint", FIELD(backup.place.endpoint), flaw_of_s3_endpoint),
+    text_setting("backup.region", FIELD(backup.place.region), flaw_of_s3_region),
 };
 #undef FIELD
 
@@ -212,6 +236,7 @@ std::vector<Member> Config::members() const {
 SequencerOptions Config::sequencer_options() const {
   SequencerOptions options = sequencer;
   options.members = members();
+  options.has_backup = !backup.place.url.empty();
   std::map<ShardId, std::vector<std::string>> holders;
   for (const NodeConfig& node : nodes) {
     if (node.role == Role::kEngine) options.engines.push_back(node.name);
@@ -248,6 +273,12 @@ bool Config::note_if_retired(Bytes key) {
   return true;
 }
 
+BucketPlace Config::backup_place() const {
+  BucketPlace place = backup.place;
+  if (!place.is_s3()) place.url = path_to(place.url);
+  return place;
+}
+
 std::string Config::http_url(const NodeConfig& node) const {
   if (!node.http) return {};
   const Endpoint endpoint{is_wildcard(node.http->host) ? node.address.host : node.http->host,
@@ -276,14 +307,33 @@ std::string Setting::format(const Config& config) const {
 }
 
 std::span<const Setting> settings() { return kSettings; }
+std::span<const TextSetting> text_settings() { return kTextSettings; }
+
+std::vector<std::string> split_aliases(Bytes aliases) {
+  std::vector<std::string> names;
+  if (!aliases.empty()) boost::split(names, aliases, [](char letter) { return letter == ','; });
+  return names;
+}
+
+std::string flaw_of_place(Bytes url) {
+  return url.starts_with("s3:") ? flaw_of_bucket_url(url) : flaw_of_path(url);
+}
 
 Status assign_setting(Config& config, Bytes assignment) {
   const Bytes key = assignment.substr(0, assignment.find('='));
   if (config.note_if_retired(key)) return {};
+  if (const auto* known = std::ranges::find(kTextSettings, key, &TextSetting::key);
+      known != kTextSettings.end() && key != assignment) {
+    const Bytes value = assignment.substr(key.size() + 1);
+    if (const std::string flaw = known->flaw_of(value); !flaw.empty()) return Failure{text(key, ": ", flaw)};
+    known->field(config) = value;
+    return {};
+  }
   const auto* found = std::ranges::find(kSettings, key, &Setting::key);
   if (found == kSettings.end() || key == assignment) {
     std::string keys;
     for (const Setting& known : kSettings) keys += text("\n  ", known.key);
+    for (const TextSetting& known : kTextSettings) keys += text("\n  ", known.key);
     return Failure{text("'", assignment, "' isn't KEY=VALUE with one of these keys:", keys)};
   }
   const Status assigned = found->assign(config, assignment.substr(key.size() + 1));
@@ -297,6 +347,8 @@ std::optional<Mistake> find_mistake(const Config& config) {
   }
   if (const std::string flaw = flaw_of_path(config.secret_file); !flaw.empty())
     return Mistake{{}, "cluster.secret_file", flaw};
+  if (config.backup.place.url.empty() && config.backup != BackupConfig())
+    return Mistake{{}, "backup.url", "is missing"};
   if (auto mistake = find_double_use(config)) return mistake;
   if (auto mistake = find_function_mistake(config)) return mistake;
   if (config.count(Role::kSequencer) == 0) return Mistake{{}, "node", "no node has the role \"sequencer\""};

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "server/buckets/bucket_place.h"
 #include "server/engine/engine.h"
 #include "server/node/quantity.h"
 #include "server/runtime/dialer.h"
@@ -42,6 +43,14 @@ struct NodeConfig {
   std::string pid_file;
 };
 
+struct BackupConfig {
+  bool operator==(const BackupConfig&) const = default;
+
+  BucketPlace place;  // Without a URL, the cluster doesn't back itself up.
+  Duration keep = 24h;
+  Duration sweep = 24h;
+};
+
 struct Config {
   const NodeConfig* find(Bytes name) const;
   size_t count(Role role) const;
@@ -53,6 +62,8 @@ struct Config {
   dispatcher::Options dispatcher_options(const NodeConfig& node) const;
   // Earlier releases wrote every setting into their files, so those that are gone are passed over.
   bool note_if_retired(Bytes key);
+  // With a folder's path filled in.
+  BucketPlace backup_place() const;
   // Empty if it has none.
   std::string http_url(const NodeConfig& node) const;
   // A path in the file counts from the file's folder.
@@ -61,6 +72,7 @@ struct Config {
   std::string file;  // Absolute.
   ClusterId cluster{};
   std::string secret_file;
+  std::string aliases;  // Further names for every node's certificate, with commas between them.
   LocalTransport local_transport = LocalTransport::kUnix;
   // Their lists of members stay empty here.
   SequencerOptions sequencer;
@@ -69,6 +81,7 @@ struct Config {
   size_t http_threads = 1;
   dispatcher::Function function_defaults{.concurrency = 64, .timeout = 60s};
   std::vector<dispatcher::Function> functions;  // Zero stands for the default.
+  BackupConfig backup;
   std::vector<NodeConfig> nodes;
   std::vector<std::string> retired_keys;
 };
@@ -89,7 +102,16 @@ struct Setting {
   std::span<const Bytes> choices;  // If the values have names.
 };
 
+// The same for text, which is empty by default.
+struct TextSetting {
+  Bytes key;
+  const std::string& (*get)(const Config&);
+  std::string& (*field)(Config&);
+  std::string (*flaw_of)(Bytes);
+};
+
 std::span<const Setting> settings();
+std::span<const TextSetting> text_settings();
 // From "table.name=value".
 Status assign_setting(Config& config, Bytes assignment);
 
@@ -103,6 +125,10 @@ struct Mistake {
 std::optional<Mistake> find_mistake(const Config& config);
 // The same, for a configuration that isn't from a file.
 Status check_config(const Config& config);
+
+std::vector<std::string> split_aliases(Bytes aliases);
+// Of a backup's folder or bucket. Empty if it has none.
+std::string flaw_of_place(Bytes url);
 
 Bytes name_of(Role role);
 std::optional<Role> role_named(Bytes name);

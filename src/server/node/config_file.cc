@@ -86,9 +86,11 @@ Status read_node_key(NodeConfig& node, Bytes key, const toml::node& value) {
 // Empty if there is no such table.
 std::string keys_of(Bytes table) {
   std::string keys = table == "cluster" ? ", id, secret_file" : "";
-  for (const Setting& setting : settings()) {
-    if (setting.key.starts_with(text(table, '.'))) keys += text(", ", setting.key.substr(table.size() + 1));
-  }
+  const auto add = [&](Bytes key) {
+    if (key.starts_with(text(table, '.'))) keys += text(", ", key.substr(table.size() + 1));
+  };
+  for (const Setting& setting : settings()) add(setting.key);
+  for (const TextSetting& setting : text_settings()) add(setting.key);
   return keys.erase(0, 2);
 }
 
@@ -96,6 +98,12 @@ Status read_setting(Config& config, Bytes table, const std::string& key, const t
   if (key == "cluster.id") return read_as(value, config.cluster, parse_cluster_id);
   if (key == "cluster.secret_file") return read_text(value, config.secret_file);
   if (config.note_if_retired(key)) return {};
+  if (const auto known = std::ranges::find(text_settings(), key, &TextSetting::key);
+      known != text_settings().end()) {
+    if (Status read = read_text(value, known->field(config)); !read) return read;
+    const std::string flaw = known->flaw_of(known->get(config));
+    return flaw.empty() ? Status() : Failure{flaw};
+  }
   const auto found = std::ranges::find(settings(), key, &Setting::key);
   if (found == settings().end()) return Failure{text("unknown key ([", table, "] has ", keys_of(table), ")")};
   if (const auto number = value.value_exact<int64_t>()) return found->assign(config, std::to_string(*number));
@@ -153,7 +161,7 @@ class Reader {
     if (keys_of(name).empty() && name != "relay") {
       return at(table, name,
                 "unknown key (the file has [cluster], [retention], [sequencer], [storage], [engine], "
-                "[dispatcher], [[function]] and [[node]])");
+                "[dispatcher], [backup], [[function]] and [[node]])");
     }
     if (!table.is_table()) return at(table, name, text("must be a table: [", name, "]"));
     for (const auto& [key, value] : *table.as_table()) {
@@ -299,12 +307,23 @@ std::string format_config(const Config& config) {
       << "[cluster]\nid = \"" << std::hex << std::setfill('0') << std::setw(kClusterIdDigits)
       << static_cast<uint64_t>(config.cluster) << std::dec << "\"\n";
   write_text(out, "secret_file", config.secret_file);
+  const auto write_texts = [&](Bytes table) {
+    for (const TextSetting& setting : text_settings()) {
+      if (setting.key.starts_with(text(table, '.')))
+        write_text(out, setting.key.substr(table.size() + 1), setting.get(config));
+    }
+  };
   const Config defaults;
   Bytes table = "cluster";
+  write_texts(table);
   for (const Setting& setting : settings()) {
     const size_t dot = setting.key.find('.');
-    if (std::exchange(table, setting.key.substr(0, dot)) != setting.key.substr(0, dot))
+    // The last release refuses the table, even if it is empty.
+    if (setting.key.starts_with("backup.") && config.backup == defaults.backup) continue;
+    if (std::exchange(table, setting.key.substr(0, dot)) != setting.key.substr(0, dot)) {
       out << "\n[" << table << "]\n";
+      write_texts(table);
+    }
     const bool founding = setting.key == "cluster.shards" || setting.key == "cluster.f";
     const char* quote = setting.is_number() ? "" : "\"";
     out << (!founding && setting.get(config) == setting.get(defaults) ? "# " : "")

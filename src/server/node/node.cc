@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/http/server.h"
+#include "server/node/backup_thread.h"
 #include "server/node/dispatcher_thread.h"
 #include "server/node/known_settings.h"
 #include "server/node/process.h"
@@ -88,7 +89,7 @@ class Node {
   Status run() {
     using Step = Status (Node::*)();
     for (const Step step : {&Node::secure, &Node::lock, &Node::look_for_twin, &Node::join, &Node::start_http,
-                            &Node::serve, &Node::dispatch, &Node::serve_http}) {
+                            &Node::serve, &Node::dispatch, &Node::back_up, &Node::serve_http}) {
       if (Status status = (this->*step)(); !status) return status;
     }
     log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
@@ -107,6 +108,7 @@ class Node {
     if (!secrets) return secrets.failure();
     std::vector<std::string> hosts{node_.address.host, "localhost", "127.0.0.1", "::1"};
     if (node_.http) hosts.push_back(node_.http->host);
+    std::ranges::copy(split_aliases(config_.aliases), std::back_inserter(hosts));
     security_.emplace(*secrets, hosts);
     secret_watch_.emplace(path, node_.name, *security_);
     return {};
@@ -235,6 +237,14 @@ class Node {
     return {};
   }
 
+  Status back_up() {
+    if (node_.role != Role::kStorage || config_.backup.place.url.empty()) return {};
+    auto thread = BackupThread::start(config_, node_, security_ ? &security_->tls : nullptr);
+    if (!thread) return thread.failure();
+    backup_ = std::move(*thread);
+    return {};
+  }
+
   // An engine's clients can call the API even if it has no HTTP port.
   Status start_http() {
     if (!serves_api() && !node_.http) return {};
@@ -328,6 +338,7 @@ class Node {
   std::unique_ptr<http::Server> http_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<DispatcherThread> dispatcher_;
+  std::unique_ptr<BackupThread> backup_;
 };
 
 }  // namespace

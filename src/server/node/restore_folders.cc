@@ -119,17 +119,29 @@ bool has_replaced_data(const std::string& dir) {
   return !found || !found->empty();
 }
 
-Status FolderRestore::build(Disk& folder, const Progress& progress) {
+bool FolderRestore::needs(ShardId shard) const {
+  return std::ranges::any_of(state_.shard(shard).replicas, [this](Address replica) {
+    return std::ranges::count(nodes_, state_.member_at(replica)->name, &NodeConfig::name) > 0;
+  });
+}
+
+std::string FolderRestore::scratch_folder() const {
+  const auto storage = std::ranges::find(nodes_, Role::kStorage, &NodeConfig::role);
+  return restoring_folder(dir_of(storage == nodes_.end() ? nodes_.front() : *storage));
+}
+
+Status FolderRestore::build(const std::function<Result<Disk*>()>& fetch, const Progress& progress) {
   CHECK(config_.cluster == manifest_.cluster);
   Status status;
   for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = take_folder(*node);
   for (const NodeConfig& node : nodes_) {
     if (status) read_old_folders(node);
   }
-  if (status) status = check_erasures_stay(old_metalogs_);
+  const Result<Disk*> folder = status ? fetch() : status.failure();
+  status = folder ? check_erasures_stay(old_metalogs_) : folder.failure();
   // A storage loop sees whether its disk has room left, so it comes after a sequencer that may share that.
   for (const Role role : {Role::kSequencer, Role::kStorage}) {
-    if (status) status = fill(role, folder, progress);
+    if (status) status = fill(role, **folder, progress);
   }
   // The mark of an earlier restore stays, since that may have swapped some of the data in.
   for (size_t i = 0; !status && i < marked_.size(); ++i) std::ignore = remove_folder(marked_[i]);

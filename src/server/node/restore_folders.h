@@ -26,12 +26,14 @@ class FolderRestore {
   FolderRestore(Config config, std::vector<NodeConfig> nodes, const backup::Manifest& manifest, State state)
       : config_(std::move(config)), nodes_(std::move(nodes)), manifest_(manifest), state_(std::move(state)) {}
 
-  // Before `build`.
-  void keep_fences_above(uint64_t fence) { old_metalogs_.take_fence(fence); }
-  // After a failure, the nodes' folders are as they were.
-  Status build(Disk& folder, const Progress& progress);
-  // After `build`: what the nodes' earlier data says of erasures and fences, which the new data carries.
-  const backup::OldMetalogs& old_metalogs() const { return old_metalogs_; }
+  // `fetch` gives the backup's folder, once the nodes are known to be stopped. After a failure, the nodes'
+  // folders are as they were.
+  Status build(const std::function<Result<Disk*>()>& fetch, const Progress& progress);
+  bool needs(ShardId shard) const;
+  // On the disk of a storage node, if there is one.
+  std::string scratch_folder() const;
+  // The erasures and fences that the new data carries. `build` adds what the nodes' earlier data says.
+  backup::OldMetalogs& old_metalogs() { return old_metalogs_; }
   // Swaps the new data in, and returns the folders that now have the old.
   Result<std::vector<std::string>> install();
   // Lets the nodes start.

@@ -19,7 +19,9 @@ enum class DiskBackend { kUring, kThreads };
 
 class DiskQueue {
  public:
-  explicit DiskQueue(DiskBackend wanted);
+  static constexpr size_t kJobThreads = 4;
+
+  explicit DiskQueue(DiskBackend wanted, size_t job_threads = kJobThreads);
   ~DiskQueue();
 
   DiskBackend backend() const { return ring_ ? DiskBackend::kUring : DiskBackend::kThreads; }

@@ -16,8 +16,12 @@ class RealDisk final : public Disk {
                                                      DiskBackend backend = DiskBackend::kUring);
   // For a folder that may be read-only, or shared with other readers. Writes to its files fail.
   static Result<std::unique_ptr<RealDisk>> for_reading(const std::string& path);
-  RealDisk(std::string path, Fd folder, DiskBackend backend, bool writable = true)
-      : path_(std::move(path)), folder_(std::move(folder)), writable_(writable), queue_(backend) {}
+  RealDisk(std::string path, Fd folder, DiskBackend backend, bool writable = true,
+           size_t job_threads = DiskQueue::kJobThreads)
+      : path_(std::move(path)),
+        folder_(std::move(folder)),
+        writable_(writable),
+        queue_(backend, job_threads) {}
 
   DiskQueue& queue() { return queue_; }
 

@@ -28,6 +28,7 @@ struct SequencerOptions {
   // A copy of a disk that is older than so many erasures is discarded.
   uint32_t kept_erasures = 16'384;
   Duration erasures_linger = 2s;  // After their purge, for the callers that poll for it.
+  bool has_backup = false;        // Its copiers report to the leader, and erasures wait for them.
   uint64_t snapshot_every_entries = 50'000;
   size_t file_bytes = 8 * kMiB;  // Of each of its two files. A full one makes a snapshot too.
   StampKey stamp_key{};  // As in ObjectTerms, if the metalog has none yet. Nobody may be able to guess it.

@@ -65,7 +65,9 @@ Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress
       quota_keeper_(quota_keeper),
       options_(options),
       sightings_(sightings),
-      eraser_(env, raft, progress, options) {}
+      eraser_(env, raft, progress, backup_, options) {
+  if (options.has_backup) backup_.emplace(env);
+}
 
 void Admin::on_request(Address from, const wire::AdminRequest& request) {
   const std::optional<wire::Command> command = decode<wire::Command>(request.command);
@@ -176,6 +178,7 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   status.supplement.version = raft_.log().committed().version();
   status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance(), options_.engines);
   std::string result = encoded(status);
+  if (command.version >= wire::kStatusWithBackup && backup_) result += encoded(backup_->status());
   if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));
   if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
   if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));

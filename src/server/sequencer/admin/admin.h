@@ -22,6 +22,8 @@ class Admin {
   void on_request(Address from, const wire::AdminRequest& request);
   void on_boundary(Address from, wire::TellBoundary told) { eraser_.on_boundary(from, std::move(told)); }
   CarriedIntake& carried() { return carried_; }
+  std::optional<BackupWatch>& backup() { return backup_; }
+  const std::optional<BackupWatch>& backup() const { return backup_; }
   void pause_erasures(Duration duration) { eraser_.pause(duration); }
   // Gives a member this endpoint and domain, unless another change is under way.
   void update(const Member& member) { run(wire::AddCommand{member}); }
@@ -93,6 +95,7 @@ class Admin {
   QuotaKeeper& quota_keeper_;
   const SequencerOptions& options_;
   const Sightings& sightings_;
+  std::optional<BackupWatch> backup_;
   Eraser eraser_;
   CarriedIntake carried_{raft_};
   std::deque<Waiting> waiting_;

@@ -159,7 +159,7 @@ void Eraser::propose(const Slowest& slowest) {
 // An erasure that is no longer listed has the number zero, and every loop had purged it.
 void Eraser::answer(const Call& call, const Slowest& slowest) {
   wire::Completion completion{slowest.purged >= raft_.log().committed().erasures().newest_of(call.tag)};
-  if (!completion.done) completion.waiting_for = text(slowest.name, " to purge the erased data");
+  if (!completion.done) completion.waiting_for = text(slowest.name, slowest.task);
   std::string result = encoded(completion);
   if (completion.done && !slowest.with_replaced_data.empty()) {
     result = encoded(wire::BlockedPurge{
@@ -186,6 +186,8 @@ Eraser::Slowest Eraser::slowest() const {
       if (heard.has_replaced_data) slowest.with_replaced_data = member.name;
     }
   }
+  if (backup_ && backup_->listed_erasures() < slowest.purged)
+    slowest = {backup_->listed_erasures(), "the backup", " to list the erasure", slowest.with_replaced_data};
   return slowest;
 }
 

@@ -7,6 +7,7 @@
 #include "common/wire/admin.h"
 #include "common/wire/erasure.h"
 #include "server/sequencer/health/progress.h"
+#include "server/sequencer/lifetime/backup_watch.h"
 #include "server/sequencer/raft/raft.h"
 #include "server/sequencer/sequencer.h"
 
@@ -14,10 +15,12 @@ namespace metalog {
 
 class Eraser {
  public:
-  Eraser(Env& env, raft::Raft& raft, const Progress& progress, const SequencerOptions& options)
+  Eraser(Env& env, raft::Raft& raft, const Progress& progress, const std::optional<BackupWatch>& backup,
+         const SequencerOptions& options)
       : env_(env),
         raft_(raft),
         progress_(progress),
+        backup_(backup),
         kept_erasures_(options.kept_erasures),
         linger_(options.erasures_linger) {}
 
@@ -37,10 +40,11 @@ class Eraser {
     wire::Commander commander;
     TagKey tag;
   };
-  // The storage node that has purged the fewest erasures, and how many.
+  // The storage node that has purged the fewest erasures, or the backup if it lists fewer, and how many.
   struct Slowest {
     uint64_t purged = 0;
     std::string name;
+    const char* task = " to purge the erased data";
     std::string with_replaced_data;  // A node that keeps data from before a restore, if any does.
   };
 
@@ -54,6 +58,7 @@ class Eraser {
   Env& env_;
   raft::Raft& raft_;
   const Progress& progress_;
+  const std::optional<BackupWatch>& backup_;
   const uint32_t kept_erasures_;
   const Duration linger_;
   std::map<Address, Time> unanswered_since_;  // Primaries that were asked, and haven't answered directly.

@@ -12,12 +12,12 @@ constexpr int kTicksPerAge = 64;
 constexpr Duration kShortestTickGap = 100ms;
 constexpr Duration kLongestTickGap = 10s;
 
+}  // namespace
+
 Duration tick_gap(const Retention& retention) {
   const Duration age = retention.age > 0s ? retention.age : retention.forget_age;
   return age > 0s ? std::clamp(age / kTicksPerAge, kShortestTickGap, kLongestTickGap) : kLongestTickGap;
 }
-
-}  // namespace
 
 // A metalog without ticks has dated its records by their cuts, so the served time begins at its last cut. If
 // that lies in the future, beginning there would make all earlier records look old.

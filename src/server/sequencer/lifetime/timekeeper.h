@@ -7,6 +7,9 @@
 
 namespace metalog {
 
+// How long the served time stands still between two ticks.
+Duration tick_gap(const Retention& retention);
+
 class Timekeeper {
  public:
   Timekeeper(const Env& env, const AwakeClock& clock, const raft::Raft& raft);

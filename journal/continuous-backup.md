@@ -1,0 +1,65 @@
+# The continuous backup
+
+Losing a site lost all since someone last ran `metalog backup`, and only the newest backup was kept. The aim is to lose at most 5 s, to go back to any second of a day, and to cost the peak at most a tenth.
+[The protocol](../docs/protocol/backup.md#the-continuous-backup) has the rules.
+
+## Where a base goes
+A base is a shard's markers and held file, which let the log below it expire.
+
+| option | verdict |
+| --- | --- |
+| Objects of their own, which a later base can share, as a single backup's pieces do | It spares copying a held file that has only grown. But abandoned and shared objects need a collector, and that races with a second copier and with the sweep. |
+| **Chunks in the stream's own row of objects** | Chosen. Creating each key once then orders everything, expiry is one number, and the sweep knows one kind of object. |
+
+The price is that each base is a whole copy. So bases are renewed only when trims have freed more than they cost, which at worst doubles what is written. An idle shard's base is copied again too, or it would keep every later object.
+
+## What a restore reads
+| option | verdict |
+| --- | --- |
+| The restore's loops read their chunks from the bucket, by ranges. | That is a request for each shard and second: 11 hours for a day of 16 shards at 30 ms each (extrapolated). |
+| They share a cache of whole objects. | They merge shards by age, which only roughly follows the objects, and each replica downloads again. |
+| **Download into an ordinary backup's folder, and restore that.** | Chosen. Each object is read once, 16 ahead, and the restore is the old one. It needs room for the host's shards twice. |
+
+The placement must be known before the download, and the same on every host. So it goes by the sizes in the last head from before the point, which no later write changes.
+The restore's ID has too few bits to name a point and still tell two restores apart. It only checks the point, and `--point` names it.
+
+## Points and erasures aren't in the streams
+The first plan put the snapshot into stream 0's objects, and erasures into every stream's. But a log that is never trimmed needs its objects for ever, and a snapshot can have 400 kB of erasures. A restore to an early point would also read every later head to find the erasures.
+So both have their own keys, for one more put a second. A point's time is its writer's clock, since a mistaken trim of an idle log has no later time in the metalog.
+
+A store lists only upward, so keys count down. The newest object, the expired ones and the points before a time are then one request each.
+
+## One answer to every loss
+A restore, folders that were put back, a damaged object, an emptied bucket and erasures that the metalog dropped before the copier saw them all do the same: the next *life* begins, with a full copy. Mending each in place would have been five rules.
+The lag grows during that copy, and the old life stays until the new one has a whole point older than `keep`.
+
+A restored copy that keeps `[backup]` begins a life in the original's bucket. If the original answered with another, each would expire the other's. So the older cluster stops, and says so. Lives' own objects are never deleted, so that it stays stopped.
+
+## A copier that wakes late
+Creating a key once stops a second copier only while that key exists. One that was paused for longer than `keep` would fill expired keys, and mislead the search by halving. So a copier that hasn't written for a while first lists the newest key. One stray object can still land, with old lengths, and the next expiry takes it.
+
+## The client
+aws-c-s3 comes from conda-forge as shared libraries with their own OpenSSL. Linked in, every command would load 11 MB, and the binary couldn't be copied alone. As a plugin it costs nothing until a URL needs it, and a build without it differs by one file.
+The plugin only signs and sends. The protocol is in the program, where a scripted store tests it. Every put is a single request with `Content-MD5`, since objects have about 16 MiB.
+
+## Where it meets other features
+| feature | what happens |
+| --- | --- |
+| trims | A replica keeps trimmed log for a slow copier for a while. After that the shard jumps to a new base, and the points in between aren't whole. |
+| holds | Bases have the held records, so those outlast `keep`. |
+| erasures | A restore carries the bucket's like an old folder's, so hosts that read the list at different times still agree on the ID. While the bucket is down the metalog keeps them, and refuses more after 100,000. |
+| restores | Erasures of a later life apply to the points that it continues. For those past the restored point they are stranded, and the restore refuses. Fences go on from each life's newest point. |
+| upgrades | Copiers use only the messages of single backups, and 0.5.0 ignores their reports. No entry or file of the cluster changes, so it needs no gate. |
+| quotas | A point has them. A copier is no tenant. |
+| late attempts | A late put finds its key taken, or has the same bytes. A late report names its incarnation. |
+
+## Checks
+The random runs crash and pause copiers, run two at once, and have the bucket refuse calls, lose answers and apply changes late. They restore random points, and compare them with the true log.
+Of the first 3,200 seeds, five failed, all through faults of the test: it left a slow bucket slow, and took a late append for unswept data (simulated).
+
+## Left to do
+- A standby that keeps restoring, and `metalog promote`.
+- Merging small objects. A log that is never trimmed has one for each stream and busy second, for ever. A second life that is copied while the first goes on would do it.
+- Sweeping the lives from before a restore. Their erased bytes stay until they expire.
+- Compression, which needs a new version of the objects.
+- No test has used AWS itself, or any credentials but static keys.

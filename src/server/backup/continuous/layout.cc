@@ -1,0 +1,255 @@
+#include "server/backup/continuous/layout.h"
+
+#include <cerrno>
+#include <charconv>
+#include <iomanip>
+
+#include "common/actor/file_format.h"
+#include "server/storage/holds/held_file.h"
+
+namespace metalog::backup {
+namespace {
+
+constexpr size_t kNameDigits = 16;
+// Most heads fit.
+constexpr uint64_t kFirstReadBytes = 8 * kKiB;
+constexpr size_t kEnvelopeStartBytes = 20;
+constexpr size_t kChecksumBytes = 8;
+
+// A life's own object has the ID zero.
+FileFormat format_of(uint64_t life_id) {
+  return {.magic = 0x4b55424d /* "MBUK" */, .version = 1, .cluster = ClusterId{life_id}};
+}
+
+template <class T>
+std::string wrapped(uint64_t life_id, const T& value) {
+  return with_checksum({format_of(life_id), encoded(value)});
+}
+
+Failure damage(const std::string& key) { return {text("the backup's ", key, " is damaged"), EBADMSG}; }
+
+template <class T>
+Status unwrap(Bytes& in, uint64_t life_id, const std::string& key, T& value) {
+  Envelope envelope;
+  if (!take_envelope(in, envelope) || envelope.format.cluster != ClusterId{life_id}) return damage(key);
+  if (Status known = check_format(envelope.format, format_of(life_id), "the backup"); !known) return known;
+  return take(envelope.content, value) && envelope.content.empty() ? Status() : damage(key);
+}
+
+Result<Stored> fetch(Bucket& bucket, const std::string& key, uint64_t first_bytes) {
+  Result<Stored> stored = bucket.get(key, first_bytes);
+  if (stored || stored.failure().error_number != ENOENT) return stored;
+  return Failure{text("the backup's ", key, " is missing"), ENOENT};
+}
+
+template <class T>
+Result<T> read_wrapped(Bucket& bucket, uint64_t life_id, const std::string& key) {
+  const Result<Stored> stored = fetch(bucket, key, Bucket::kWhole);
+  if (!stored) return stored.failure();
+  Bytes bytes = stored->bytes;
+  T value;
+  if (Status status = unwrap(bytes, life_id, key, value); !status) return status.failure();
+  return value;
+}
+
+// How many bytes so many envelopes take, or at least how many it takes to learn more.
+uint64_t size_of_envelopes(Bytes bytes, size_t count) {
+  uint64_t end = 0;
+  for (; count > 0; --count) {
+    end += kEnvelopeStartBytes;
+    if (end > bytes.size()) break;
+    end += load<uint32_t>(&bytes[end - sizeof(uint32_t)]) + kChecksumBytes;
+  }
+  return end;
+}
+
+std::string life_key(uint64_t number) { return text(kLivesFolder, '/', name_of(number)); }
+std::string page_key(const Life& life, uint64_t first) {
+  return text(life.erasures_folder(), '/', name_of(first));
+}
+
+bool take_number(Bytes& in, uint64_t& number, int base) {
+  const auto [end, error] = std::from_chars(in.begin(), in.end(), number, base);
+  in.remove_prefix(end - in.begin());
+  if (in.starts_with('-')) in.remove_prefix(1);
+  return error == std::errc();
+}
+
+}  // namespace
+
+std::string name_of(uint64_t number) {
+  return text(std::hex, std::setfill('0'), std::setw(kNameDigits), ~number);
+}
+
+std::optional<uint64_t> number_in(Bytes name) {
+  uint64_t inverse = 0;
+  Bytes rest = name;
+  return take_number(rest, inverse, 16) && name_of(~inverse) == name ? std::optional(~inverse) : std::nullopt;
+}
+
+bool is_missing_or_damaged(const Failure& failure) {
+  return failure.error_number == ENOENT || failure.error_number == EBADMSG;
+}
+
+Status create_life(Bucket& bucket, const Life& life) {
+  return create(bucket, life_key(life.number), wrapped(0, life));
+}
+
+Result<Life> read_life(Bucket& bucket, uint64_t number) {
+  Result<Life> life = read_wrapped<Life>(bucket, 0, life_key(number));
+  const bool is_sound =
+      life ? life->number == number && life->streams > 0 : life.failure().error_number != EBADMSG;
+  return is_sound ? life : Life{.number = number, .misses_erasures = true};
+}
+
+Result<std::vector<Life>> read_lives(Bucket& bucket) {
+  const auto names = list_all(bucket, kLivesFolder);
+  if (!names) return names.failure();
+  std::vector<Life> lives;
+  for (const std::string& name : *names) {
+    if (!number_in(name)) continue;
+    const Result<Life> life = read_life(bucket, *number_in(name));
+    if (!life) return life.failure();
+    lives.push_back(*life);
+  }
+  std::ranges::reverse(lives);
+  return lives;
+}
+
+Status put_page(Bucket& bucket, const Life& life, const ErasurePage& page) {
+  return bucket.put(page_key(life, page.first), wrapped(life.id, page), "");
+}
+
+Result<ErasurePage> read_page(Bucket& bucket, const Life& life, uint64_t first) {
+  Result<ErasurePage> page = read_wrapped<ErasurePage>(bucket, life.id, page_key(life, first));
+  return page && (page->first != first || page->erasures.empty()) ? damage(page_key(life, first)) : page;
+}
+
+Result<std::vector<ErasurePage>> read_pages(Bucket& bucket, const Life& life, uint64_t known) {
+  const auto names = list_all(bucket, life.erasures_folder());
+  if (!names) return names.failure();
+  std::vector<ErasurePage> pages;
+  for (const std::string& name : *names) {
+    if (!number_in(name)) continue;
+    Result<ErasurePage> page = read_page(bucket, life, *number_in(name));
+    if (!page && !is_missing_or_damaged(page.failure())) return page.failure();
+    if (!page) continue;
+    pages.push_back(std::move(*page));
+    if (pages.back().first <= known + 1 && pages.back().last() > known) break;
+  }
+  std::ranges::reverse(pages);
+  return pages;
+}
+
+uint64_t listed_through(const std::vector<ErasurePage>& pages, uint64_t known) {
+  for (const ErasurePage& page : pages) {
+    if (page.first <= known + 1) known = std::max(known, page.last());
+  }
+  return known;
+}
+
+std::string PointName::name() const {
+  return text(name_of(served_ms), '-', name_of(index.value), '-', tail, '-', time_ms);
+}
+
+std::optional<PointName> PointName::from(Bytes name) {
+  PointName point;
+  Bytes rest = name;
+  if (!take_number(rest, point.served_ms, 16) || !take_number(rest, point.index.value, 16) ||
+      !take_number(rest, point.tail.value, 10) || !take_number(rest, point.time_ms, 10))
+    return std::nullopt;
+  point.served_ms = ~point.served_ms;
+  point.index.value = ~point.index.value;
+  return point.name() == name ? std::optional(point) : std::nullopt;
+}
+
+Status put_point(Bucket& bucket, const Life& life, const PointName& point, Bytes snapshot) {
+  return create(bucket, text(life.points_folder(), '/', point.name()), wrapped(life.id, snapshot));
+}
+
+Result<State> read_point(Bucket& bucket, const Life& life, const PointName& point) {
+  const std::string key = text(life.points_folder(), '/', point.name());
+  const auto snapshot = read_wrapped<std::string>(bucket, life.id, key);
+  if (!snapshot) return snapshot.failure();
+  Result<State> state = State::from_snapshot(*snapshot);
+  if (!state) return state.failure().error_number == EPROTO ? state : damage(key);
+  return state->index() == point.index && state->shard_count() >= life.streams ? state : damage(key);
+}
+
+Result<std::vector<PointName>> list_points(Bucket& bucket, const Life& life, uint64_t served_ms) {
+  const auto names = list_all(bucket, life.points_folder(), name_of(served_ms));
+  if (!names) return names.failure();
+  std::vector<PointName> points;
+  for (const std::string& name : *names) {
+    if (const std::optional<PointName> point = PointName::from(name)) points.push_back(*point);
+  }
+  return points;
+}
+
+bool Head::has_bases() const { return std::ranges::count(shards, 0U, &ShardHead::base_object) == 0; }
+
+uint64_t Head::kept_bytes(size_t place) const {
+  return shards[place].base_bytes + shards[place].log_bytes - needed.log_bytes_before[place];
+}
+
+TagHashes tags_in(const std::vector<Chunk>& chunks, const TagHasher& hasher) {
+  TagHashes hashes;
+  storage::Entry entry;
+  const auto add_entries = [&](Bytes rest) {
+    while (!rest.empty() && take_entry(rest, entry)) {
+      if (entry.is_record() || entry.kind == storage::EntryKind::kLink)
+        hashes.push_back(short_hash(hasher(entry.record.tag)));
+    }
+  };
+  for (const Chunk& chunk : chunks) {
+    if (chunk.kind == ChunkKind::kLog) {
+      for (const Batch& batch : decode<std::vector<Batch>>(chunk.body).value_or(std::vector<Batch>()))
+        add_entries(batch.entries);
+    } else if (chunk.kind == ChunkKind::kHeld) {
+      std::string copies = chunk.body;
+      storage::edit_copies(copies, chunk.end.value - copies.size(), [&](SeqNum, std::span<char> content) {
+        add_entries({content.data(), content.size()});
+      });
+    }
+  }
+  std::ranges::sort(hashes);
+  hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
+  return hashes;
+}
+
+std::string encode_object(const Life& life, const Object& object) {
+  return wrapped(life.id, object.head) + wrapped(life.id, object.tags) + wrapped(life.id, object.chunks);
+}
+
+Result<Object> read_object(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number, Upto part) {
+  const std::string key = life.object_key(stream, number);
+  uint64_t wanted_bytes = part == Upto::kChunks ? Bucket::kWhole : kFirstReadBytes;
+  Result<Stored> stored = fetch(bucket, key, wanted_bytes);
+  while (stored && part != Upto::kChunks && stored->bytes.size() == wanted_bytes) {
+    wanted_bytes = size_of_envelopes(stored->bytes, part == Upto::kHead ? 1 : 2);
+    if (wanted_bytes <= stored->bytes.size()) break;
+    stored = fetch(bucket, key, wanted_bytes);
+  }
+  if (!stored) return stored.failure();
+  Object object{.version = std::move(stored->version)};
+  Bytes bytes = stored->bytes;
+  Status status = unwrap(bytes, life.id, key, object.head);
+  if (status && part >= Upto::kTags) status = unwrap(bytes, life.id, key, object.tags);
+  if (status && part >= Upto::kChunks) status = unwrap(bytes, life.id, key, object.chunks);
+  if (!status) return status.failure();
+  const Head& head = object.head;
+  if (head.number != number || head.needed.log_bytes_before.size() != head.shards.size()) return damage(key);
+  return object;
+}
+
+Result<uint64_t> newest_in(Bucket& bucket, const std::string& folder) {
+  for (std::string after;;) {
+    const auto names = bucket.list(folder, after, 1);
+    if (!names) return names.failure();
+    if (names->empty()) return uint64_t{0};
+    after = names->front();
+    if (const std::optional<uint64_t> number = number_in(after)) return *number;
+  }
+}
+
+}  // namespace metalog::backup

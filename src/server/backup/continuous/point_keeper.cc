@@ -1,0 +1,119 @@
+#include "server/backup/continuous/point_keeper.h"
+
+#include "server/backup/continuous/life_reader.h"
+
+namespace metalog::backup {
+namespace {
+
+// Of all that a restore would give back differently. The clocks' ticks aren't worth a point.
+uint64_t digest_of(const State& state) {
+  uint64_t entries = 0;
+  for (ShardId id = 0; id < state.shard_count(); ++id) entries += state.shard(id).ordered.length.value;
+  return hash64(encoded(std::vector<uint64_t>{
+                    entries, state.trims().index.value, state.trims().forgotten_before().value,
+                    state.id_window().forget_wanted.value, state.erasures().count(),
+                    state.members_index().value, state.quotas().version.value, state.last_fence(),
+                    static_cast<uint64_t>(state.incarnations().current())}) +
+                encoded(state.version()));
+}
+
+enum class Left { kNothingWhole, kMore, kNothing };
+
+// A point must never outlast the erasures that follow it. So those go last, and the oldest life first.
+Result<bool> remove_older_lives(Bucket& bucket, const Life& life) {
+  const auto lives = read_lives(bucket);
+  if (!lives) return lives.failure();
+  for (const Life& older : *lives) {
+    if (older.number >= life.number) break;
+    std::vector<std::string> folders{older.points_folder()};
+    for (uint32_t stream = 0; stream < (older.is_damaged() ? wire::kMaxBackupStreams : older.streams);
+         ++stream)
+      folders.push_back(older.stream_folder(stream));
+    folders.push_back(older.erasures_folder());
+    for (const std::string& folder : folders) {
+      if (Result<bool> has_more = remove_some(bucket, folder); !has_more || *has_more) return has_more;
+    }
+  }
+  return false;
+}
+
+// A restore needs an erasure while an object may have its data, and while some point's bases don't list its
+// tag.
+Result<bool> remove_old_pages(Bucket& bucket, LifeReader& reader, const WholePoint& oldest) {
+  const Life& life = oldest.life;
+  uint64_t useless = oldest.state.erasures().count();
+  for (uint32_t stream = 0; stream < life.streams; ++stream) {
+    const Result<const Head*> newest = reader.newest_head(stream);
+    if (!newest) return newest.failure();
+    useless = std::min(useless, (*newest)->sweep.swept);
+    for (const ShardHead& shard : oldest.parts[stream].based.shards)
+      useless = std::min(useless, shard.erased_through);
+  }
+  if (useless <= life.erasures_before) return false;
+  const auto names = bucket.list(life.erasures_folder(), name_of(useless + 2), 1);
+  if (!names) return names.failure();
+  if (names->empty() || !number_in(names->front())) return false;
+  const Result<ErasurePage> kept = read_page(bucket, life, *number_in(names->front()));
+  if (!kept && !is_missing_or_damaged(kept.failure())) return kept.failure();
+  if (!kept || kept->last() <= useless) return false;
+  return remove_some(bucket, life.erasures_folder(), names->front());
+}
+
+// The newest whole point that is older than `keep` stays, and stands for the time until the next.
+Result<Left> expire_some(Bucket& bucket, const Life& life, uint64_t expired_ms, bool may_have_older_lives) {
+  const auto old = list_points(bucket, life, expired_ms);
+  if (!old) return old.failure();
+  LifeReader reader(bucket, life);
+  const auto oldest = reader.newest_whole(*old);
+  if (!oldest) return oldest.failure();
+  if (!*oldest) return Left::kNothingWhole;
+  Result<bool> has_more = remove_some(bucket, life.points_folder(), (*oldest)->name.name());
+  if (has_more && !*has_more && may_have_older_lives) has_more = remove_older_lives(bucket, life);
+  if (has_more && !*has_more) has_more = remove_old_pages(bucket, reader, **oldest);
+  if (!has_more) return has_more.failure();
+  return *has_more ? Left::kMore : Left::kNothing;
+}
+
+}  // namespace
+
+void PointKeeper::poll(bool is_first_streams) {
+  const Time now = context_.env.now;
+  if (!draft_ && now >= look_at_ && context_.feed.connected()) look_at_log(is_first_streams);
+  // Its State may no longer list an erasure whose data is still in the objects.
+  if (draft_ && writing_.is_ready() && context_.listed_erasures >= draft_->erasures) write();
+  if (!is_first_streams || !expiry_.is_ready() || now < expire_at_) return;
+  if (const std::optional<uint64_t> expired_ms = context_.expired_ms()) expire(*expired_ms);
+}
+
+void PointKeeper::look_at_log(bool is_first_streams) {
+  const State& state = context_.state();
+  const Time now = context_.env.now;
+  look_at_ = now + context_.options.interval;
+  const uint64_t digest = digest_of(state);
+  if (digest == written_digest_) complete_at_ = now;
+  if (!std::exchange(context_.wants_point, false) && (!is_first_streams || digest == written_digest_)) return;
+  const PointName name{context_.served_ms(), state.index(), state.tail(), context_.env.wall_clock_ms()};
+  draft_ =
+      std::make_shared<const Draft>(Draft{name, state.snapshot(), state.erasures().count(), digest, now});
+}
+
+void PointKeeper::write() {
+  writing_.start([&bucket = context_.bucket, life = context_.life,
+                  draft = draft_] { return put_point(bucket, life, draft->name, draft->snapshot); },
+                 [this](std::monostate) {
+                   written_digest_ = draft_->digest;
+                   complete_at_ = draft_->at;
+                   draft_.reset();
+                 });
+}
+
+void PointKeeper::expire(uint64_t expired_ms) {
+  expiry_.start([&bucket = context_.bucket, life = context_.life, expired_ms,
+                 older = may_have_older_lives_] { return expire_some(bucket, life, expired_ms, older); },
+                [this](Left left) {
+                  if (left == Left::kNothing) may_have_older_lives_ = false;
+                  if (left != Left::kMore) expire_at_ = context_.env.now + context_.periods.upkeep;
+                });
+}
+
+}  // namespace metalog::backup

@@ -1,0 +1,46 @@
+// Writes a point whenever the log has changed. The copier of the first stream does that all the time, and
+// also deletes what has expired outside the streams. The others write one only after new bases.
+#pragma once
+
+#include "server/backup/continuous/context.h"
+#include "server/backup/continuous/task.h"
+
+namespace metalog::backup {
+
+class PointKeeper {
+ public:
+  explicit PointKeeper(Context& context) : context_(context) {}
+
+  // The bucket has a point with all that was ordered by then.
+  std::optional<Time> complete_at() const { return complete_at_; }
+  const std::string& problem() const {
+    return writing_.problem().empty() ? expiry_.problem() : writing_.problem();
+  }
+
+  void poll(bool is_first_streams);
+
+ private:
+  struct Draft {
+    PointName name;
+    std::string snapshot;
+    uint64_t erasures = 0;
+    uint64_t digest = 0;
+    Time at;
+  };
+
+  void look_at_log(bool is_first_streams);
+  void write();
+  void expire(uint64_t expired_ms);
+
+  Context& context_;
+  Time look_at_{};
+  std::shared_ptr<const Draft> draft_;
+  std::optional<uint64_t> written_digest_;
+  std::optional<Time> complete_at_;
+  Task writing_{context_.env};
+  Task expiry_{context_.env};
+  Time expire_at_{};
+  bool may_have_older_lives_ = true;
+};
+
+}  // namespace metalog::backup

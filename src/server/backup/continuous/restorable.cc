@@ -1,0 +1,138 @@
+#include "server/backup/continuous/restorable.h"
+
+#include <cerrno>
+
+#include "server/backup/continuous/download.h"
+#include "server/sequencer/lifetime/object_terms.h"
+
+namespace metalog::backup {
+namespace {
+
+bool fits(const PointChoice& choice, const Life& life, const PointName& point) {
+  return point.time_ms <= choice.time_ms.value_or(UINT64_MAX) &&
+         point.tail <= choice.upto.value_or(SeqNum::max()) &&
+         (!choice.id || *choice.id == PointId{life.number, point.index});
+}
+
+}  // namespace
+
+Result<Restorable> Restorable::find(Bucket& bucket, const PointChoice& choice) {
+  const auto lives = read_lives(bucket);
+  if (!lives) return lives.failure();
+  if (lives->empty()) return Failure{"it holds no continuous backup", ENOENT};
+  std::optional<Restorable> found;
+  std::vector<std::vector<PointName>> points(lives->size());
+  for (size_t at = lives->size(); at-- > 0;) {
+    const Life& life = (*lives)[at];
+    if (life.is_damaged()) continue;
+    auto listed = list_points(bucket, life);
+    if (!listed) return listed.failure();
+    points[at] = *listed;
+    if (found) continue;
+    std::erase_if(*listed, [&](const PointName& point) { return !fits(choice, life, point); });
+    auto whole = LifeReader(bucket, life).newest_whole(*listed);
+    if (!whole) return whole.failure();
+    if (*whole) found = Restorable(bucket, std::move(**whole));
+  }
+  if (!found) {
+    return Failure{choice.id ? "it has no such point that is whole. The point may have expired"
+                   : choice.time_ms || choice.upto
+                       ? "it has no whole point that is so early"
+                       : "it has no whole point yet: its first copy is unfinished"};
+  }
+  for (size_t at = 0; at < lives->size(); ++at) {
+    if (Status read = found->read_later_history((*lives)[at], points[at]); !read) return read.failure();
+  }
+  return std::move(*found);
+}
+
+Status Restorable::read_later_history(const Life& life, std::span<const PointName> points) {
+  if (!points.empty() && oldest_ms_ == 0) oldest_ms_ = points.back().time_ms;
+  for (const PointName& point : points) {
+    Result<State> state = read_point(*bucket_, life, point);
+    if (!state && !is_missing_or_damaged(state.failure())) return state.failure();
+    if (!state) continue;
+    newest_ms_ = point.time_ms;
+    newest_states_.push_back(std::move(*state));
+    break;
+  }
+  if (life.number < point_.life.number) return read_stray_erasures(life);
+  has_missed_erasures_ |= life.number > point_.life.number && life.misses_erasures;
+  has_lost_erasures_ |= life.is_damaged();
+  return life.is_damaged() ? Status() : read_erasures(life);
+}
+
+// A copier may have gone on listing erasures there for a moment, before it saw the next life.
+Status Restorable::read_stray_erasures(const Life& life) {
+  const State& state = point_.state;
+  if (life.is_damaged() || life.restore != point_.life.restore) return {};
+  auto pages = read_pages(*bucket_, life, state.erasures().count());
+  if (!pages) return pages.failure();
+  std::ranges::copy_if(*pages, std::back_inserter(pages_), [&](const ErasurePage& page) {
+    return page.incarnations.reaches(state.incarnations().current(), state.index());
+  });
+  return {};
+}
+
+// The heads come first, since a page is written before the heads that count it.
+Status Restorable::read_erasures(const Life& life) {
+  const bool is_own = life.number == point_.life.number;
+  uint64_t needless = is_own ? point_.state.erasures().count() : life.erasures_before;
+  uint64_t listed = is_own ? needless : 0;
+  LifeReader reader(*bucket_, life);
+  for (uint32_t stream = 0; stream < life.streams; ++stream) {
+    const Result<const Head*> head = reader.newest_head(stream);
+    if (!head) return head.failure();
+    if (*head == nullptr) continue;
+    listed = std::max(listed, (*head)->erasures);
+    if (is_own) needless = std::min(needless, (*head)->sweep.swept);
+  }
+  const Result<uint64_t> newest_page = newest_in(*bucket_, life.erasures_folder());
+  if (!newest_page) return newest_page.failure();
+  auto pages = read_pages(*bucket_, life, 0);
+  if (!pages) return pages.failure();
+  has_lost_erasures_ |=
+      listed_through(*pages, std::max(needless, life.erasures_before)) < std::max(listed, *newest_page);
+  std::ranges::move(*pages, std::back_inserter(pages_));
+  return {};
+}
+
+void Restorable::add_later_history(OldMetalogs& old, uint64_t unix_ms) const {
+  for (const ErasurePage& page : pages_)
+    old.read_listed(page.incarnations, page.index, page.first, page.erasures);
+  for (const State& state : newest_states_) old.raise_fence(fence_reached_by(state, unix_ms));
+}
+
+Manifest Restorable::outline() const {
+  const State& state = point_.state;
+  Manifest manifest{point_.life.cluster, state, std::vector<ShardManifest>(state.shard_count())};
+  for (ShardId shard = 0; shard < state.shard_count(); ++shard) {
+    const uint64_t size_bytes =
+        point_.parts[shard % point_.life.streams].based.kept_bytes(shard / point_.life.streams);
+    manifest.shards[shard].log = {{.size_bytes = size_bytes,
+                                   .end = state.shard(shard).ordered.length,
+                                   .erasures = state.erasures().count()}};
+  }
+  return manifest;
+}
+
+Result<Manifest> Restorable::download(const DownloadOptions& options) const {
+  const State& state = point_.state;
+  Manifest manifest = outline();
+  Erasures erasures;
+  for (const ErasurePage& page : pages_) {
+    if (!state.has(page.written()) &&
+        !page.incarnations.reaches(state.incarnations().current(), state.index()))
+      continue;
+    for (uint64_t number = page.first; number <= page.last(); ++number) {
+      const Erasure& erasure = page.erasures[number - page.first];
+      add_erasure(erasures, erasure, state);
+      if (number <= state.erasures().compacted()) manifest.erased_tags.push_back({erasure.tag, erasure.upto});
+    }
+  }
+  if (Status status = download_shards(*bucket_, point_, erasures, options, manifest); !status)
+    return status.failure();
+  return manifest;
+}
+
+}  // namespace metalog::backup

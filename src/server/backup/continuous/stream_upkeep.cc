@@ -1,0 +1,150 @@
+#include "server/backup/continuous/stream_upkeep.h"
+
+#include "server/backup/continuous/life_reader.h"
+
+namespace metalog::backup {
+namespace {
+
+constexpr size_t kObjectsInAStep = 64;
+
+struct Expired {
+  bool has_more = false;
+  std::string loss;
+};
+
+// The keeper of the points deletes the old ones, so the oldest that is left decides.
+Result<bool> expire_objects(Bucket& bucket, const Life& life, uint32_t stream, uint64_t expired_ms) {
+  const auto old = list_points(bucket, life, expired_ms);
+  if (!old) return old.failure();
+  if (old->empty()) return false;
+  LifeReader reader(bucket, life);
+  const auto based = reader.last_head_where(
+      stream, [&](const Head& head) { return head.sealed.index <= old->back().index; });
+  if (!based) return based.failure();
+  if (*based == nullptr) return false;
+  return remove_some(bucket, life.stream_folder(stream), name_of((*based)->needed.first_object));
+}
+
+// Why the newest point can't be restored, if that is for want of this object.
+Result<std::string> check_object(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number) {
+  const Result<Object> object = read_object(bucket, life, stream, number, Upto::kChunks);
+  if (object) return std::string();
+  if (!is_missing_or_damaged(object.failure())) return object.failure();
+  LifeReader reader(bucket, life);
+  const Result<const Head*> newest = reader.newest_head(stream);
+  if (!newest) return newest.failure();
+  return *newest == nullptr || (*newest)->needed.first_object <= number ? object.failure().message : "";
+}
+
+}  // namespace
+
+struct StreamUpkeep::Targets {
+  // Null if the pages lack some.
+  static Result<std::shared_ptr<const Targets>> read(Bucket& bucket, const Life& life, const Sweep& sweep,
+                                                     const State& state) {
+    const auto pages = read_pages(bucket, life, sweep.swept);
+    if (!pages) return pages.failure();
+    if (listed_through(*pages, sweep.swept) < sweep.goal) return std::shared_ptr<const Targets>();
+    auto targets = std::make_shared<Targets>(Targets{.hasher = state.hasher(life.cluster)});
+    for (const ErasurePage& page : *pages) {
+      for (uint64_t number = std::max(page.first, sweep.swept + 1);
+           number <= std::min(page.last(), sweep.goal); ++number) {
+        add_erasure(targets->erasures, page.erasures[number - page.first], state);
+        targets->tags.push_back(short_hash(page.erasures[number - page.first].tag));
+      }
+    }
+    std::ranges::sort(targets->tags);
+    return std::shared_ptr<const Targets>(std::move(targets));
+  }
+
+  // If another sweep gets in between, this fails, and is tried again.
+  Status sweep(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number) const {
+    Result<Object> object = read_object(bucket, life, stream, number, Upto::kTags);
+    if (!object) return object.failure();
+    if (std::ranges::none_of(object->tags,
+                             [this](uint32_t tag) { return std::ranges::binary_search(tags, tag); }))
+      return {};
+    object = read_object(bucket, life, stream, number, Upto::kChunks);
+    if (!object) return object.failure();
+    bool changes = false;
+    for (Chunk& chunk : object->chunks) {
+      std::string body = redacted(chunk.kind, chunk.body, chunk.end, {erasures, hasher});
+      changes |= body != chunk.body;
+      chunk.body = std::move(body);
+    }
+    const std::string key = life.object_key(stream, number);
+    const Status put = changes ? bucket.put(key, encode_object(life, *object), object->version) : Status();
+    return put ? bucket.remove_old_versions(key) : put;
+  }
+
+  Erasures erasures;
+  TagHashes tags;
+  TagHasher hasher;
+};
+
+bool StreamUpkeep::is_sweep_due(const Sweep& sweep) const {
+  return sweep.goal == sweep.swept && context_.shared.erasures.count() > sweep.swept &&
+         (sweep.began_ms == 0 ||
+          context_.served_ms() >= sweep.began_ms + context_.options.sweep_interval / 1ms);
+}
+
+bool StreamUpkeep::poll(const Head& written, Sweep& sweep) {
+  if (written.number > 0 && expiry_.is_ready() && context_.env.now >= expire_at_) expire(written);
+  if (swept_to_) {
+    sweep.cursor = *std::exchange(swept_to_, std::nullopt);
+    if (sweep.cursor == 0) {
+      sweep.swept = sweep.goal;
+      targets_.reset();
+      return true;
+    }
+  }
+  if (sweep.goal > sweep.swept && sweep.goal == written.sweep.goal && sweeping_.is_ready()) sweep_some(sweep);
+  return false;
+}
+
+void StreamUpkeep::expire(const Head& written) {
+  const uint64_t first = written.needed.first_object;
+  expiry_.start(
+      [&bucket = context_.bucket, life = context_.life, stream = stream_, expired_ms = context_.expired_ms(),
+       checked = first + context_.env.random.below(written.number + 1 - first)]() -> Result<Expired> {
+        const Result<std::string> loss = check_object(bucket, life, stream, checked);
+        if (!loss) return loss.failure();
+        const Result<bool> has_more = expired_ms ? expire_objects(bucket, life, stream, *expired_ms) : false;
+        if (!has_more) return has_more.failure();
+        return Expired{*has_more, *loss};
+      },
+      [this](const Expired& expired) {
+        if (!expired.loss.empty()) context_.loss = expired.loss;
+        if (!expired.has_more) expire_at_ = context_.env.now + context_.periods.upkeep;
+      });
+}
+
+void StreamUpkeep::sweep_some(const Sweep& sweep) {
+  const auto state = targets_ ? nullptr : std::make_shared<const State>(context_.state());
+  sweeping_.start(
+      [&bucket = context_.bucket, life = context_.life, stream = stream_, sweep, state,
+       known = targets_]() -> Result<Swept> {
+        const auto targets = known ? known : Targets::read(bucket, life, sweep, *state);
+        if (!targets) return targets.failure();
+        if (!*targets) return Swept{sweep.cursor, nullptr, "the backup's list of erasures is damaged"};
+        const auto names = bucket.list(life.stream_folder(stream), name_of(sweep.cursor), kObjectsInAStep);
+        if (!names) return names.failure();
+        Swept swept{0, *targets};
+        for (const std::string& name : *names) {
+          if (!number_in(name)) continue;
+          const Status status = swept.targets->sweep(bucket, life, stream, *number_in(name));
+          if (!status && !is_missing_or_damaged(status.failure())) return status.failure();
+          // It may keep erased data, so it must expire.
+          if (!status && status.failure().error_number == EBADMSG) swept.loss = status.failure().message;
+          if (names->size() == kObjectsInAStep) swept.cursor = *number_in(name);
+        }
+        return swept;
+      },
+      [this](Swept swept) {
+        if (!swept.loss.empty()) return void(context_.loss = swept.loss);
+        targets_ = std::move(swept.targets);
+        swept_to_ = swept.cursor;
+      });
+}
+
+}  // namespace metalog::backup

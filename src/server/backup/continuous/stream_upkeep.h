@@ -1,0 +1,42 @@
+// Looks after a stream's old objects: it deletes those that no point needs, takes erased data out of the
+// others, and reads one of them now and then.
+#pragma once
+
+#include "server/backup/continuous/context.h"
+#include "server/backup/continuous/task.h"
+
+namespace metalog::backup {
+
+class StreamUpkeep {
+ public:
+  StreamUpkeep(Context& context, uint32_t stream) : context_(context), stream_(stream) {}
+
+  const std::string& problem() const {
+    return expiry_.problem().empty() ? sweeping_.problem() : expiry_.problem();
+  }
+  // The stream begins a sweep, by writing its goal into a head.
+  bool is_sweep_due(const Sweep& sweep) const;
+  // Moves the sweep on. True if it has just ended, which is worth an object.
+  bool poll(const Head& written, Sweep& sweep);
+
+ private:
+  struct Targets;
+  struct Swept {
+    uint64_t cursor = 0;  // Zero at the end.
+    std::shared_ptr<const Targets> targets;
+    std::string loss;
+  };
+
+  void expire(const Head& written);
+  void sweep_some(const Sweep& sweep);
+
+  Context& context_;
+  const uint32_t stream_;
+  Task expiry_{context_.env};
+  Time expire_at_ = context_.env.now + context_.periods.upkeep;
+  Task sweeping_{context_.env};
+  std::optional<uint64_t> swept_to_;
+  std::shared_ptr<const Targets> targets_;
+};
+
+}  // namespace metalog::backup

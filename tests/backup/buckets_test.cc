@@ -1,0 +1,108 @@
+// The contract of a Bucket, and what the S3 one makes of a store's answers.
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "backup/sim_bucket.h"
+#include "common/base/text.h"
+#include "server/buckets/bucket_place.h"
+#include "server/buckets/folder_bucket.h"
+#include "server/buckets/s3_bucket.h"
+#include "server/runtime/system.h"
+
+namespace metalog {
+namespace {
+
+using backup::Bucket;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+void expect_contract(Bucket& bucket) {
+  EXPECT_EQ(bucket.get("a/1", Bucket::kWhole).failure().error_number, ENOENT);
+  EXPECT_THAT(*bucket.list("a", "", 5), IsEmpty());
+  EXPECT_TRUE(probe(bucket, 7));
+  for (const char* key : {"a/3", "a/1", "a/2", "ab/4"}) EXPECT_TRUE(bucket.put(key, "first", ""));
+  EXPECT_THAT(*bucket.list("a", "", 2), ElementsAre("1", "2"));
+  EXPECT_THAT(*bucket.list("a", "1", 5), ElementsAre("2", "3"));
+  EXPECT_EQ(bucket.get("a/1", 2)->bytes, "fi");
+  EXPECT_TRUE(create(bucket, "a/1", "first"));
+  EXPECT_EQ(create(bucket, "a/1", "other").failure().error_number, EEXIST);
+  const std::string version = bucket.get("a/1", Bucket::kWhole)->version;
+  for (int times = 0; times < 2; ++times) EXPECT_TRUE(bucket.remove("a/1"));
+  EXPECT_EQ(bucket.put("a/1", "back", version).failure().error_number, EEXIST);
+  EXPECT_THAT(*list_all(bucket, "a"), ElementsAre("2", "3"));
+}
+
+TEST(Buckets, SimulatedOneKeepsTheContract) {
+  sim::SimBucket bucket(1);
+  expect_contract(bucket);
+}
+
+TEST(Buckets, FolderKeepsTheContract) {
+  const auto folder = std::filesystem::temp_directory_path() / text("metalog-bucket-", random_id());
+  expect_contract(*make_folder_bucket(folder));
+  EXPECT_TRUE(std::filesystem::is_empty(folder / "drafts"));
+  std::filesystem::remove_all(folder);
+}
+
+// Gives these answers in turn.
+struct Script final : S3Transport {
+  S3Response perform(const S3Request& request) override {
+    paths.push_back(request.path);
+    return answers.at(paths.size() - 1);
+  }
+  void cancel() override {}
+
+  std::vector<S3Response> answers;
+  std::vector<std::string> paths;
+};
+
+class ScriptedS3 : public testing::Test {
+ protected:
+  Script* script = new Script();
+  std::unique_ptr<Bucket> bucket =
+      make_s3_bucket(std::unique_ptr<Script>(script), "http://127.0.0.1:1", "bucket/a=b");
+};
+
+TEST_F(ScriptedS3, NamesAWrongClockAndQuotesNothing) {
+  script->answers = {
+      {403, "", "<Error><Code>RequestTimeTooSkewed</Code><Message>key AKIA7</Message></Error>"}};
+  const std::string message = bucket->put("key", "", "").failure().message;
+  EXPECT_THAT(message, HasSubstr("this machine's clock"));
+  EXPECT_THAT(message, testing::Not(HasSubstr("AKIA")));
+}
+
+TEST_F(ScriptedS3, TakesNoOtherAnswerForAMissingKeyOrAnEmptyFolder) {
+  script->answers = {{404, "", "<html>not found"},
+                     {404, "", "<Error><Code>NoSuchBucket</Code></Error>"},
+                     {200, "", "<html/>"}};
+  for (int answer = 0; answer < 2; ++answer)
+    EXPECT_EQ(bucket->get("key", Bucket::kWhole).failure().error_number, EIO);
+  EXPECT_FALSE(bucket->list("folder", "", 1));
+}
+
+TEST_F(ScriptedS3, ListsPastAShortPage) {
+  script->answers = {
+      {200, "",
+       "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>t/+</NextContinuationToken></"
+       "ListBucketResult>"},
+      {200, "", "<ListBucketResult><Contents><Key>a=b/folder/2&amp;</Key></Contents></ListBucketResult>"}};
+  EXPECT_THAT(*bucket->list("folder", "1", 5), ElementsAre("2&"));
+  EXPECT_EQ(script->paths[1],
+            "/bucket?list-type=2&max-keys=5&prefix=a%3Db%2Ffolder%2F&continuation-token=t%2F%2B");
+}
+
+TEST(BucketPlaces, AreCheckedBeforeAnyRequest) {
+  for (const char* url : {"s3://bucket", "s3://my.bucket/a/b=c/"})
+    EXPECT_EQ(flaw_of_bucket_url(url), "") << url;
+  for (const char* url :
+       {"s3://", "s3:/bucket", "s3://Bucket", "s3://bucket//a", "s3://bucket/../a", "s3://bucket/a?b"})
+    EXPECT_NE(flaw_of_bucket_url(url), "") << url;
+  EXPECT_EQ(flaw_of_s3_endpoint("http://[::1]:8333/"), "");
+  EXPECT_NE(flaw_of_s3_endpoint("127.0.0.1:8333"), "");
+  EXPECT_NE(flaw_of_s3_region("a.b/c"), "");
+}
+
+}  // namespace
+}  // namespace metalog
