@@ -2,6 +2,7 @@ import glob
 import shutil
 import subprocess
 import tempfile
+import time
 import unittest
 
 import metalog
@@ -21,6 +22,7 @@ class Restores(unittest.TestCase):
                 with metalog.Client(engine["address"], timeout=PATIENCE_S) as client:
                     with metalog.Lock(client, "press", lease=PATIENCE_S) as fence:
                         fences.append(fence)
+                        self.assertLess(fence, (time.time() + 0.1) * 2e6, "it is ahead of the clock")
                     client.release("press")
                     client.trim(client.tail() + 1)
 

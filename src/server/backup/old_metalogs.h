@@ -38,6 +38,8 @@ class OldMetalogs {
   void take_fence(uint64_t fence);
   void raise_fence(uint64_t fence) { last_fence_ = std::max(last_fence_, fence); }
 
+  uint64_t last_fence() const { return last_fence_; }
+
   // For the new folders of the restore that begins this State.
   wire::Carried carried_to(const State& restored) const;
   // The furthest of each tag. None reaches past the backup's cut.

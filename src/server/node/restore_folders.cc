@@ -9,6 +9,7 @@
 #include "server/backup/restore.h"
 #include "server/node/await_items.h"
 #include "server/runtime/server.h"
+#include "server/sequencer/lifetime/object_terms.h"
 
 namespace metalog {
 namespace {
@@ -110,6 +111,15 @@ Status check_erasures_stay(const backup::OldMetalogs& old) {
       "client connects, erase again every tag that was erased since either backup. The erasures are listed "
       "in ",
       boost::join(folders, ", "))};
+}
+
+// Copied folders that are put back have only the clock to raise their fences. So the margin that a restore adds
+// to a storage folder's must not leave them ahead of it.
+void await_clock(uint64_t fence) {
+  constexpr uint64_t kLongestWaitMs = 5000;
+  const uint64_t now_ms = unix_time_ms();
+  const uint64_t ahead_ms = std::max(fence / kFencesPerMs + 1, now_ms) - now_ms;
+  if (ahead_ms <= kLongestWaitMs) std::this_thread::sleep_for(std::chrono::milliseconds(ahead_ms));
 }
 
 }  // namespace
@@ -242,6 +252,7 @@ Result<std::vector<std::string>> FolderRestore::install() {
 }
 
 Status FolderRestore::finish() {
+  await_clock(old_metalogs_.last_fence());
   for (const NodeConfig& node : nodes_) {
     if (Status removed = remove_folder(restoring_folder(dir_of(node))); !removed) return removed;
     if (Status synced = sync_folder_at(dir_of(node)); !synced) return synced;
