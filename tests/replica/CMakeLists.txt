@@ -1,1 +1,1 @@
-metalog_test(replica metalog_storage metalog_sim)
+metalog_test(replica metalog_storage metalog_simcluster)
