@@ -74,6 +74,15 @@ ClusterOptions draw_cluster(Random& random) {
   options.index.cache_bytes = one_of<size_t>(random, {16, 1024}) * kKiB;
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
   options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
+  if (options.seed / 4 % 2 == 1) {
+    options.live_bytes = std::array<size_t, 3>{1, 4 * kKiB, 32 * kKiB}[options.seed % 3];
+    options.pages = {.enabled = true,
+                     .head_bytes = std::array<size_t, 2>{100, 1000}[options.seed / 8 % 2],
+                     .stripe_bytes = std::array<size_t, 2>{8 * kKiB, 32 * kKiB}[options.seed / 16 % 2],
+                     .write_delay = 20ms,
+                     .checks_every_answer = options.seed % 2 == 0};
+    if (options.seed % 5 != 0) options.log.recent_bytes = 4 * kKiB, options.log.cache_bytes = 16 * kKiB;
+  }
   options.id_grace_records = options.seed / 8 % 2 * 20;
   options.turn_requests = 1;
   options.id_window = std::array<Duration, 4>{0s, 50ms, 400ms, 3s}[options.seed / 65536 % 4];

@@ -1,9 +1,39 @@
 // The memory for one loop's pages, which all its replicas share.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+
 #include "common/actor/actor.h"
+#include "server/storage/pages/page.h"
 
 namespace metalog::storage {
+
+class Shelf;
+
+struct CachedPage : boost::intrusive::list_base_hook<> {
+  CachedPage(Shelf& owner, uint64_t slot_key) : shelf(owner), key(slot_key) {}
+  bool is_loading() const { return ticket != 0; }
+
+  Shelf& shelf;
+  const uint64_t key;
+  Page page;
+  bool has_head = false;  // Until then nothing of the page is known.
+  bool behind = false;    // The tag may have records past the cut.
+  bool dirty = false;     // The files lack some of it.
+  uint64_t vetted = 0;    // None of the first so many erasures covers a record of it.
+  uint64_t ticket = 0;    // Names the reads that are under way.
+  TagKey awaited_for;     // By a fetch.
+  Time pinned_until;      // Whoever had to wait must find it when they look again.
+  size_t counted_bytes = 0;
+};
+
+struct PageCounters {
+  uint64_t answers = 0;
+  uint64_t adopted = 0;
+  uint64_t filled = 0;
+  uint64_t cleaned = 0;
+  uint64_t lost = 0;
+};
 
 class PageMemory {
  public:
@@ -12,14 +42,21 @@ class PageMemory {
       : memory_bytes_(memory_bytes), recent_bytes_(recent_bytes) {}
 
   size_t recent_bytes() const { return recent_bytes_; }
-  void describe(Health& health) const {
-    health.gauge("storage_page_memory_bytes", "Memory for tag pages.", std::min(size_bytes_, memory_bytes_));
-  }
+  // The page is new, was used or has changed its size.
+  void touch(CachedPage& cached);
+  void remove(CachedPage& cached);
+  // Has the pages that were used longest ago written and removed, until the rest fit.
+  void make_room(Time now);
+  void describe(Health& health) const;
+
+  PageCounters counters;
+  size_t running_chores = 0;
 
  private:
   const size_t memory_bytes_;
   const size_t recent_bytes_;
   size_t size_bytes_ = 0;
+  boost::intrusive::list<CachedPage> by_use_;
 };
 
 }  // namespace metalog::storage

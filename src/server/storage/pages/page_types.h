@@ -21,6 +21,11 @@ struct PageOptions {
   size_t most_files = 1024;  // All are open.
   PageSuccessor successor = PageSuccessor::kMirrors;
   Duration mirror_interval = 250ms;  // A failover finds behind what was written in about this long.
+  // A restart or a failover finds a page behind unless it was written, but a wake's steps should share a
+  // write.
+  Duration write_delay = 500ms;
+  // For the simulator: each answer from a page waits until the general path can confirm it.
+  bool checks_every_answer = false;
   // The room that the pages of all loops on this disk take. It may be null if there is one.
   std::shared_ptr<std::atomic<uint64_t>> disk_bytes{};
 };

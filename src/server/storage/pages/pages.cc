@@ -1,25 +1,174 @@
 #include "server/storage/pages/pages.h"
 
-// No page is made yet, so every fetch takes the general path. journal/tag-pages.md has the design.
+#include "common/wire/client.h"
+#include "server/storage/pages/chores.h"
+#include "server/storage/pages/page_answerer.h"
+
 namespace metalog::storage {
 
-Pages::Pages(Context& /*context*/, const ReplicaLog& /*replica_log*/) {}
+struct Pages::Parts {
+  Parts(Context& loop_context, const ReplicaLog& log) : context(loop_context), replica_log(log) {}
+
+  // False if the page must be filled instead.
+  bool add_settled(CachedPage& cached, const TagKey& tag, const Posting& posting);
+  void fall_behind(uint64_t key, bool has_slot);
+  // Compares a page's answer with the general path's. It waits for that only if the options say so.
+  Lookup check(const wire::Fetch& fetch, Loads loads, const wire::FetchReply& begun, wire::FetchReply& reply);
+
+  Context& context;
+  const ReplicaLog& replica_log;
+  PageStore& store = context.page_store;
+  const ShardId shard = replica_log.shard();
+  Shelf shelf{context, shard};
+  Filler filler{context, replica_log, shelf};
+  PageAnswerer answerer{context, shelf, filler};
+  Chores chores{context, replica_log, shelf, filler};
+};
+
+Pages::Pages(Context& context, const ReplicaLog& replica_log)
+    : parts_(std::make_unique<Parts>(context, replica_log)) {}
 Pages::~Pages() = default;
 
-void Pages::prefetch(const TagKey& /*tag*/) const {}
-std::optional<Lookup> Pages::answer(const wire::Fetch& /*fetch*/, Loads /*loads*/, Answerer& /*answerer*/,
-                                    wire::FetchReply& /*reply*/) {
-  return std::nullopt;
+std::optional<Lookup> Pages::answer(const wire::Fetch& fetch, Loads loads, Answerer& answerer,
+                                    wire::FetchReply& reply) {
+  Parts& parts = *parts_;
+  if (parts.shelf.is_empty()) return std::nullopt;
+  const wire::FetchReply begun = reply;
+  std::optional<Lookup> lookup = parts.answerer.answer(fetch, loads, &answerer, reply);
+  if (lookup == Lookup::kReady && parts.context.checks_short_paths)
+    lookup = parts.check(fetch, loads, begun, reply);
+  if (lookup == Lookup::kReady) ++parts.context.page_memory.counters.answers;
+  return lookup;
 }
-bool Pages::answer_usual(const wire::Fetch& /*fetch*/, wire::FetchReply& /*reply*/) { return false; }
-void Pages::adopt(const wire::Fetch& /*fetch*/, const wire::FetchReply& /*reply*/) {}
-SeqNum Pages::last(const TagKey& /*tag*/) const { return {}; }
-bool Pages::is_loading(const TagKey& /*tag*/) const { return false; }
-void Pages::on_loaded(std::function<void(const TagKey&)> /*listener*/) {}
-void Pages::on_settled(std::span<const TaggedPosting> /*postings*/, Offset /*by*/) {}
-void Pages::on_link_closed(std::span<const TaggedPosting> /*postings*/, Offset /*by*/) {}
-void Pages::on_hold_change(const HoldEntry& /*change*/, Offset /*by*/) {}
-void Pages::poll() {}
-bool Pages::is_idle() const { return true; }
+
+bool Pages::answer_usual(const wire::Fetch& fetch, wire::FetchReply& reply) {
+  Parts& parts = *parts_;
+  wire::Fetch usual = fetch;
+  usual.limit_bytes = std::min<uint32_t>(fetch.limit_bytes, 32 * kKiB);
+  wire::FetchReply begun = reply;
+  if (parts.answerer.answer(usual, Loads::kNone, nullptr, reply) != Lookup::kReady ||
+      reply.items.size() > usual.limit_bytes)
+    return false;
+  begun.more = false;
+  begun.items = {};
+  if (parts.context.checks_short_paths && parts.check(fetch, Loads::kNone, begun, reply) != Lookup::kReady)
+    return false;
+  ++parts.context.page_memory.counters.answers;
+  return true;
+}
+
+// The two count a long answer's bytes differently, and the general path may name a floor that doesn't matter.
+Lookup Pages::Parts::check(const wire::Fetch& fetch, Loads loads, const wire::FetchReply& begun,
+                           wire::FetchReply& reply) {
+  const std::string items(reply.items);
+  const bool waits = store.options().checks_every_answer;
+  TagHistory history(context, replica_log);
+  wire::FetchReply general = begun;
+  wire::Fetch whole = fetch;
+  const bool is_cut_short = items.size() > fetch.limit_bytes;
+  whole.limit_bytes = 2 * wire::kPageBytes;
+  if (is_cut_short) {
+    whole.limit = 0;
+    Item item;
+    for (Bytes rest = items; take_item(rest, item);) ++whole.limit;
+  }
+  const Lookup lookup =
+      Answerer(context, history)
+          .answer_from_log(whole, waits && loads != Loads::kNone ? Loads::kAny : Loads::kNone, general);
+  if (lookup == Lookup::kWait && waits) {
+    if (CachedPage* cached = shelf.peek(slot_key(fetch.tag))) shelf.pin(*cached);
+    return lookup;
+  }
+  if (lookup == Lookup::kReady) {
+    CHECK(general.status == wire::FetchStatus::kOk && general.items == items);
+    CHECK(general.more == reply.more || (is_cut_short && fetch.backward));
+    CHECK(general.kept_from == reply.kept_from || reply.kept_from == context.state().trims().before ||
+          is_cut_short);
+  }
+  context.items.clear();
+  context.items.append(items);
+  reply.items = context.items.view();
+  return Lookup::kReady;
+}
+
+void Pages::adopt(const wire::Fetch& fetch, const wire::FetchReply& reply) {
+  if (parts_->shelf.is_keeper() && PageAnswerer::is_plain(fetch)) parts_->filler.adopt(fetch, reply);
+}
+
+SeqNum Pages::last(const TagKey& tag) const {
+  const CachedPage* cached = parts_->shelf.peek(slot_key(tag));
+  if (cached == nullptr || cached->behind || cached->page.facts.tag != tag || cached->page.count() == 0)
+    return {};
+  return cached->page.seq(cached->page.count() - 1);
+}
+
+bool Pages::is_loading(const TagKey& tag) const {
+  const CachedPage* cached = parts_->shelf.peek(slot_key(tag));
+  return cached != nullptr && cached->is_loading() && cached->awaited_for == tag;
+}
+
+void Pages::on_loaded(std::function<void(const TagKey&)> listener) {
+  parts_->shelf.on_loaded = std::move(listener);
+}
+
+// A link's record may yet come below this one, and an erasure that is known already may cover it.
+bool Pages::Parts::add_settled(CachedPage& cached, const TagKey& tag, const Posting& posting) {
+  if (cached.behind || posting.seq <= cached.page.facts.cut || replica_log.links().of_tag(tag) != nullptr ||
+      posting.seq <= context.state().erasures().upto())
+    return false;
+  const Bytes record = intact_record_in(context.log.read_recent(posting.location));
+  if (!record.empty()) shelf.add(cached, posting.seq, posting.time_ms, record);
+  return !record.empty();
+}
+
+void Pages::Parts::fall_behind(uint64_t key, bool has_slot) {
+  CachedPage* cached = shelf.peek(key);
+  if (cached != nullptr) cached->behind = true;
+  if ((has_slot || cached != nullptr) && shelf.is_keeper()) chores.tend(key);
+}
+
+void Pages::on_settled(std::span<const TaggedPosting> postings, Offset by) {
+  Parts& parts = *parts_;
+  if (!parts.store.is_on()) return;
+  for (const auto& [tag, posting] : postings) {
+    const uint64_t key = slot_key(tag);
+    const bool has_slot = parts.store.mark_behind(parts.shard, key, by);
+    CachedPage* cached = parts.shelf.peek(key);
+    if (cached == nullptr || cached->page.facts.tag != tag || !parts.add_settled(*cached, tag, posting)) {
+      parts.fall_behind(key, has_slot);
+    } else if (is_unread(cached->page)) {
+      parts.shelf.drop(key);
+    } else if (has_many_chunks(cached->page) && parts.shelf.is_keeper()) {
+      parts.chores.tend(key);
+    }
+  }
+}
+
+void Pages::on_link_closed(std::span<const TaggedPosting> postings, Offset by) {
+  Parts& parts = *parts_;
+  if (!parts.store.is_on()) return;
+  for (const auto& [tag, posting] : postings)
+    parts.fall_behind(slot_key(tag), parts.store.mark_behind(parts.shard, slot_key(tag), by));
+}
+
+void Pages::on_hold_change(const HoldEntry& change, Offset by) {
+  using enum wire::HoldChange;
+  Parts& parts = *parts_;
+  if (!parts.store.is_on()) return;
+  if (change.change != kHold && change.change != kHoldIfNew) {
+    parts.store.revoke(parts.shard, slot_key(change.tag), by);
+    parts.shelf.forget(slot_key(change.tag));
+  }
+  change.change == kRelease || change.change == kEnd ? parts.chores.cancel_birth(change.tag)
+                                                     : parts.chores.expect_birth(change.tag);
+}
+
+void Pages::poll() {
+  if (!parts_->store.is_on()) return;
+  parts_->chores.poll();
+  parts_->shelf.poll();
+}
+
+bool Pages::is_idle() const { return parts_->chores.is_idle(); }
 
 }  // namespace metalog::storage

@@ -20,8 +20,6 @@ class Pages {
   Pages(Context& context, const ReplicaLog& replica_log);
   ~Pages();
 
-  // Announces that a fetch of the tag will follow shortly.
-  void prefetch(const TagKey& tag) const;
   // As Answerer::answer, whose general path fills the page. Nothing if it declines.
   std::optional<Lookup> answer(const wire::Fetch& fetch, Loads loads, Answerer& answerer,
                                wire::FetchReply& reply);
@@ -45,6 +43,11 @@ class Pages {
   void poll();
   // If not, it waits for loads.
   bool is_idle() const;
+
+ private:
+  struct Parts;
+
+  const std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace metalog::storage

@@ -227,6 +227,14 @@ Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum positio
 }
 
 Lookup TagHistory::last(const TagKey& tag, const Hold& hold, SeqNum& last) {
+  const SeqNum paged = replica_log_.links().of_tag(tag) == nullptr ? pages().last(tag) : SeqNum();
+  if (paged < context_.state().trims().before) return find_last(tag, hold, last);
+  CHECK(!context_.checks_short_paths || find_last(tag, hold, last) != Lookup::kReady || last == paged);
+  last = paged;
+  return Lookup::kReady;
+}
+
+Lookup TagHistory::find_last(const TagKey& tag, const Hold& hold, SeqNum& last) {
   if (hold.keeps_records()) return newest_below(tag, hold, SeqNum::max(), last);
   const Lookup lookup = newest_unheld(tag, hold, {{}, SeqNum::max(), 1, true}, last);
   if (is_forgotten(hold, last, SeqNum::max())) last = {};

@@ -94,6 +94,8 @@ class TagHistory {
  private:
   // Unless `always`, only for a tag that a trim has reached.
   Lookup find_hold(const TagKey& tag, bool always, Hold& hold);
+  // As `last`, without pages.
+  Lookup find_last(const TagKey& tag, const Hold& hold, SeqNum& last);
   // Fills `scratch_`. The postings from `from` on can be read.
   Lookup find_id(const TagKey& tag, uint32_t id_hash, SeqNum from);
   // For a trimmed posting. `differs` stays false if no more is known than its `id_hash`.

@@ -50,15 +50,19 @@ bool Admission::admits_as_usual(const Proposal& proposal) {
       replica_log_.hold_changes().first_command(tag) != Offset::max() ||
       !is_new_id(tag, proposal.first_id_hash))
     return false;
-  Glance& last = context_.glance;
   if (if_last && (*if_last < std::max(trims.before, context_.state().coming_forgetting()) ||
-                  replica_log_.links().of_tag(tag) != nullptr ||
-                  !context_.index.glance(replica_log_.shard(), tag, {.limit = 1, .backward = true}, last) ||
-                  last.first_pending != Offset::max() || last.count == 0 || last.postings[0].seq != if_last))
+                  replica_log_.links().of_tag(tag) != nullptr || !ends_with(tag, *if_last)))
     return false;
   CHECK(!context_.checks_short_paths || rule(proposal).kind != Ruling::Kind::kAnswer);
   is_held_ = false;
   return true;
+}
+
+bool Admission::ends_with(const TagKey& tag, SeqNum seq) {
+  Glance& last = context_.glance;
+  if (context_.index.glance(replica_log_.shard(), tag, {.limit = 1, .backward = true}, last))
+    return last.first_pending == Offset::max() && last.count > 0 && last.postings[0].seq == seq;
+  return replica_log_.pages().last(tag) == seq && !replica_log_.has_pending(tag);
 }
 
 bool Admission::is_new_id(const TagKey& tag, uint32_t id_hash) {

@@ -101,7 +101,8 @@ class Admission {
   }
 
  private:
-  // False if that can't be told cheaply.
+  // These two are false if that can't be told cheaply.
+  bool ends_with(const TagKey& tag, SeqNum seq);
   bool is_new_id(const TagKey& tag, uint32_t id_hash);
   // If the ID is taken, `earlier` says by which record, and whether its content is the same.
   // Otherwise `trimmed` rises to the newest trimmed record that may have had it, if the index still knows

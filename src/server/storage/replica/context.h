@@ -74,9 +74,7 @@ struct Context {
     return !waits;
   }
   // Changes whenever a lookup that had to wait is worth repeating.
-  uint64_t loads_finished() const {
-    return log.loads_finished() + index.loads_finished() + held_disk.loads_finished();
-  }
+  uint64_t loads_finished() const;
 
   template <class T>
   void send(Address to, const T& message) {

@@ -1,0 +1,117 @@
+#include "server/storage/pages/chores.h"
+
+namespace metalog::storage {
+namespace {
+
+// For the whole loop. Each has about one read in flight.
+constexpr size_t kMostRunning = 32;
+constexpr size_t kMostBegunInATurn = 256;
+// More would find their records gone from memory.
+constexpr size_t kMostToTend = 4096;
+
+}  // namespace
+
+Chores::Chores(Context& context, const ReplicaLog& replica_log, Shelf& shelf, Filler& filler)
+    : context_(context),
+      shelf_(shelf),
+      filler_(filler),
+      history_(context, replica_log),
+      cleaner_(context, replica_log.shard()) {}
+
+Chores::~Chores() { context_.page_memory.running_chores -= running_.size(); }
+
+void Chores::expect_birth(const TagKey& tag) {
+  if (unborn_.insert(slot_key(tag)).second)
+    births_.push_back({tag, context_.log.end_position() + context_.page_memory.recent_bytes() / 2});
+}
+
+void Chores::tend(uint64_t key) {
+  if (to_tend_.size() < kMostToTend && tended_.insert(key).second) to_tend_.push_back(key);
+}
+
+// Cleaning comes first, since pages are lost if it falls behind.
+std::optional<Chores::Chore> Chores::next() {
+  if (!to_clean_.empty()) {
+    const uint64_t key = to_clean_.back();
+    to_clean_.pop_back();
+    return Chore{Chore::Kind::kCleaning, {key}};
+  }
+  while (!births_.empty() && births_.front().position <= context_.log.end_position()) {
+    const TagKey tag = births_.front().tag;
+    births_.pop_front();
+    if (unborn_.erase(slot_key(tag)) > 0 && shelf_.is_keeper()) return Chore{Chore::Kind::kBirth, tag};
+  }
+  if (to_tend_.empty()) return std::nullopt;
+  const uint64_t key = to_tend_.front();
+  to_tend_.pop_front();
+  return Chore{Chore::Kind::kTending, {key}};
+}
+
+bool Chores::run(const Chore& chore) {
+  const uint64_t key = slot_key(chore.tag);
+  if (chore.kind == Chore::Kind::kBirth) {
+    return shelf_.has(key) || !filler_.knows_all_of(chore.tag) ||
+           filler_.begin_held(chore.tag, answerer_) != Lookup::kWait;
+  }
+  CachedPage* cached = shelf_.is_keeper() ? shelf_.open(key) : nullptr;
+  const bool is_tending = chore.kind == Chore::Kind::kTending;
+  const bool is_done = cached == nullptr ||
+                       (!cached->is_loading() && (is_tending ? run_tending(cached) : run_cleaning(cached)));
+  if (CachedPage* left = shelf_.peek(key)) is_done ? void(left->pinned_until = {}) : shelf_.pin(*left);
+  if (is_done && is_tending) tended_.erase(key);
+  return is_done;
+}
+
+bool Chores::run_tending(CachedPage* cached) {
+  if (cached->behind && filler_.knows_all_of(cached->page.facts.tag) &&
+      filler_.fill(cached, Loads::kAny, answerer_) == Lookup::kWait)
+    return false;
+  if (cached != nullptr && is_unread(cached->page)) shelf_.drop(std::exchange(cached, nullptr)->key);
+  if (cached == nullptr || !has_many_chunks(cached->page)) return true;
+  cached = shelf_.open_chunks(*cached, {});
+  if (cached == nullptr || cached->is_loading()) return cached == nullptr;
+  cached->page.unchunk();
+  shelf_.note_change(*cached);
+  return true;
+}
+
+// Only a release revokes a page, so an unheld tag's would stay for good.
+bool Chores::run_cleaning(CachedPage* cached) {
+  PageFacts& facts = cached->page.facts;
+  if (facts.is_idle && filler_.knows_all_of(facts.tag)) {
+    if (filler_.find_hold(*cached) == Lookup::kWait) return false;
+    if (!facts.is_held()) return shelf_.drop(cached->key), true;
+  }
+  const std::span<const PageChunk> chunks = cached->page.chunks();
+  if (!chunks.empty() && cleaner_.is_going(chunks.front().address.file)) {
+    cached = shelf_.open_chunks(*cached, {});
+    if (cached == nullptr || cached->is_loading()) return cached == nullptr;
+    cached->page.unchunk();
+  }
+  facts.is_idle = true;
+  ++context_.page_memory.counters.cleaned;
+  shelf_.write(*cached, PageStream::kLasting);
+  return true;
+}
+
+void Chores::poll() {
+  size_t& running = context_.page_memory.running_chores;
+  if (!running_.empty() && seen_loads_ != context_.loads_finished())
+    running -= std::erase_if(running_, [this](const Chore& chore) { return run(chore); });
+  const auto is_cleaning = [](const Chore& chore) { return chore.kind == Chore::Kind::kCleaning; };
+  if (to_clean_.empty() && shelf_.is_keeper() && std::ranges::none_of(running_, is_cleaning))
+    cleaner_.poll(to_clean_);
+  // A replica with none may begin one, so that no shard keeps the others waiting.
+  size_t begun = 0;
+  for (std::optional<Chore> chore;
+       begun < kMostBegunInATurn && (running < kMostRunning || running_.empty()) && (chore = next());
+       ++begun) {
+    if (run(*chore)) continue;
+    running_.push_back(*chore);
+    ++running;
+  }
+  if (begun == kMostBegunInATurn) context_.wake_at(context_.env.now);
+  seen_loads_ = context_.loads_finished();
+}
+
+}  // namespace metalog::storage

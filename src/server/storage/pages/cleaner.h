@@ -1,0 +1,29 @@
+// Frees a shard's oldest files of pages. It walks the table for the pages that are still in them, which must
+// be written again.
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+
+#include "server/storage/replica/context.h"
+
+namespace metalog::storage {
+
+class Cleaner {
+ public:
+  Cleaner(Context& context, ShardId shard) : context_(context), shard_(shard) {}
+
+  // Adds the keys of a few such pages. Call it again only once they have been seen to.
+  void poll(std::vector<uint64_t>& keys);
+  bool is_going(uint32_t file) const { return going_.contains(file); }
+
+ private:
+  void choose_files();
+
+  Context& context_;
+  const ShardId shard_;
+  boost::container::flat_set<uint32_t> going_;
+  std::optional<uint64_t> cursor_;  // While it walks.
+  Time choose_at_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,41 @@
+// Gives pages what they lack. It only asks the general path, so that path's rules need no second form.
+#pragma once
+
+#include "server/storage/pages/shelf.h"
+#include "server/storage/reads/answerer.h"
+
+namespace metalog::storage {
+
+class Filler {
+ public:
+  Filler(Context& context, const ReplicaLog& replica_log, Shelf& shelf)
+      : context_(context), replica_log_(replica_log), history_(context, replica_log), shelf_(shelf) {}
+
+  // Whether the index has exactly the tag's records up to the replica's `through`, and the holds that the
+  // trims depend on. The rest may be called only then.
+  bool knows_all_of(const TagKey& tag) const;
+
+  // Brings a page that is behind up to date. If it is too far behind, it is dropped, and `cached` becomes
+  // null.
+  Lookup fill(CachedPage*& cached, Loads loads, Answerer& answerer);
+  // Afterwards the page says whether its tag is held.
+  Lookup find_hold(CachedPage& cached);
+  // Begins a held tag's page, unless its records have left memory.
+  Lookup begin_held(const TagKey& tag, Answerer& answerer);
+  // As Pages::adopt.
+  void adopt(const wire::Fetch& fetch, const wire::FetchReply& reply);
+
+ private:
+  // The tag's records past `after`. The reply says `more` if there are over `most`.
+  Lookup fetch_all(const TagKey& tag, SeqNum after, uint32_t most, Loads loads, Answerer& answerer,
+                   wire::FetchReply& reply);
+  void note_hold(CachedPage& cached, const Hold& hold);
+
+  Context& context_;
+  const ReplicaLog& replica_log_;
+  TagHistory history_;
+  Shelf& shelf_;
+  std::vector<Posting> postings_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,47 @@
+#include "server/storage/pages/page_memory.h"
+
+#include "server/storage/pages/shelf.h"
+
+namespace metalog::storage {
+namespace {
+
+// If all are pinned, a turn shouldn't walk through them.
+constexpr size_t kMostPassedOver = 64;
+
+}  // namespace
+
+void PageMemory::touch(CachedPage& cached) {
+  if (cached.is_linked()) remove(cached);
+  cached.counted_bytes = sizeof cached + cached.page.memory_bytes();
+  size_bytes_ += cached.counted_bytes;
+  by_use_.push_back(cached);
+}
+
+void PageMemory::remove(CachedPage& cached) {
+  size_bytes_ -= cached.counted_bytes;
+  by_use_.erase(by_use_.iterator_to(cached));
+}
+
+void PageMemory::make_room(Time now) {
+  for (size_t passed_over = 0; size_bytes_ > memory_bytes_ && passed_over < kMostPassedOver;) {
+    CachedPage& oldest = by_use_.front();
+    if (oldest.is_loading() || now < oldest.pinned_until) {
+      touch(oldest);
+      ++passed_over;
+    } else {
+      oldest.shelf.evict(oldest);
+    }
+  }
+}
+
+void PageMemory::describe(Health& health) const {
+  health.gauge("storage_page_memory_bytes", "Memory for tag pages.", size_bytes_);
+  health.counter("storage_page_answers_total", "Fetches that a page has answered.", counters.answers);
+  health.counter("storage_pages_begun_total", "Pages made from the log.", counters.adopted);
+  health.counter("storage_pages_filled_total", "Pages brought up to date from the log.", counters.filled);
+  health.counter("storage_pages_cleaned_total", "Pages written again, so that an old file could go.",
+                 counters.cleaned);
+  health.counter("storage_pages_lost_total", "Pages that couldn't be read.", counters.lost);
+}
+
+}  // namespace metalog::storage

@@ -1,0 +1,91 @@
+// One replica's pages in memory, and their way to and from the files. A page that it hands out has no erased
+// record.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "server/storage/pages/page_memory.h"
+#include "server/storage/pages/page_store.h"
+#include "server/storage/replica/context.h"
+
+namespace metalog::storage {
+
+// What the table has of a tag. Tags that share it take each other's place, and the page says whose it is.
+inline uint64_t slot_key(const TagKey& tag) { return tag.high; }
+
+class Shelf {
+ public:
+  Shelf(Context& context, ShardId shard) : context_(context), shard_(shard) {}
+  Shelf(const Shelf&) = delete;
+  Shelf& operator=(const Shelf&) = delete;
+  ~Shelf();
+
+  // Whether it makes and writes pages. Any replica uses those that it has.
+  bool is_keeper() const;
+  bool is_empty() const { return cached_.empty() && !store_.has_slots(shard_); }
+  bool has(uint64_t key) const { return cached_.contains(key) || store_.find(shard_, key); }
+  // Whatever is in memory, even if it is still loading or unvetted.
+  CachedPage* peek(uint64_t key) const {
+    const auto found = cached_.find(key);
+    return found != cached_.end() ? found->second.get() : nullptr;
+  }
+
+  // These may drop the page, and then give null. So does `find` if its head isn't in memory.
+  CachedPage* find(uint64_t key);
+  // This starts to load the head, and may give a page that is loading.
+  CachedPage* open(uint64_t key);
+  // This starts to load the chunks that have records past `after`.
+  CachedPage* open_chunks(CachedPage& cached, SeqNum after);
+
+  // Replaces the tag's page by one that has these items, which rise and are all its records in (from, cut].
+  CachedPage& begin(const TagKey& tag, SeqNum from, SeqNum cut, Bytes items);
+  // Adds a record that no known erasure covers.
+  void add(CachedPage& cached, SeqNum seq, uint64_t time_ms, Bytes record);
+  void note_change(CachedPage& cached);
+  void pin(CachedPage& cached) const;
+  // The page may be dropped in place of that.
+  void write(CachedPage& cached, PageStream stream);
+  void evict(CachedPage& cached);
+  void drop(uint64_t key);
+  // Only from memory.
+  void forget(uint64_t key);
+
+  void poll();
+
+  std::function<void(const TagKey&)> on_loaded;
+
+ private:
+  struct Due {
+    uint64_t key = 0;
+    Time time;
+  };
+
+  CachedPage& add_entry(uint64_t key);
+  // `done` gets the page if it still waits for this read.
+  template <class Done>
+  void start_read(uint64_t key, uint64_t ticket, PageAddress address, Done done);
+  void on_head(CachedPage& cached, PageAddress address, Bytes content);
+  void end_load(CachedPage& cached);
+  void lose(CachedPage& cached);
+  // False if it has dropped the page.
+  bool vet(CachedPage& cached);
+  // False if the store takes no more.
+  bool write_chunks(Page& page);
+  std::optional<PageAddress> append(PageStream stream, Bytes content, Bytes items);
+
+  Context& context_;
+  const ShardId shard_;
+  PageStore& store_ = context_.page_store;
+  PageMemory& memory_ = context_.page_memory;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<CachedPage>> cached_;
+  std::deque<Due> unwritten_;
+  std::vector<uint64_t> unvetted_;  // Since the last purge.
+  uint64_t seen_purged_ = 0;
+  uint64_t tickets_ = 0;
+  const std::shared_ptr<Shelf*> self_ = std::make_shared<Shelf*>(this);  // Reads may outlast it.
+  Buffer content_;
+  std::vector<uint64_t> home_keys_;
+};
+
+}  // namespace metalog::storage

@@ -1,0 +1,148 @@
+// A tag's page spares its cold reads most of the disk, and never changes an answer.
+#include "sim/stories/story.h"
+
+namespace metalog::sim {
+namespace {
+
+using enum wire::HoldChange;
+
+class TagPages : public Story {
+ protected:
+  static constexpr size_t kWorkflows = 12;
+
+  // The caches hold next to nothing, and nothing reads in the background.
+  TagPages()
+      : Story({.shards = 1,
+               .log = {.segment_bytes = 64 * kKiB,
+                       .recent_bytes = 32 * kKiB,
+                       .cache_bytes = 16 * kKiB,
+                       .scrub_bytes_per_second = 0},
+               .index = {.table_postings = 256, .cache_bytes = 16 * kKiB},
+               .id_grace_records = 0,
+               .live_bytes = 4 * kKiB,
+               .pages = {.enabled = true, .stripe_bytes = 32 * kKiB}}) {}
+
+  static std::string flow(size_t index) { return text("flow", index); }
+  double metric(const std::string& name) { return cluster.primary(0).host().metric(name); }
+
+  void step(size_t index, wire::HoldChange hold = kNone) {
+    const std::string id = text("step", seqs[index].size());
+    seqs[index].push_back(append(flow(index), id, {.data = std::string(200, 'd'), .hold = hold}));
+  }
+  void let_memory_go() {
+    append_many("filler", 10, 4 * kKiB);
+    cluster.run_for(1s);
+  }
+  // Each workflow takes so many steps, whose records lie far apart.
+  void run_workflows(size_t steps, wire::HoldChange first = kHold) {
+    for (size_t round = 0; round < steps; ++round) {
+      for (size_t i = 0; i < kWorkflows; ++i) step(i, seqs[i].empty() ? first : kNone);
+      append_many("filler", 2, 4 * kKiB);
+    }
+    let_memory_go();
+  }
+  void trim_all(bool forget = false) {
+    trim(cluster.state().tail() + 1, forget);
+    cluster.run_for(35s);
+  }
+
+  uint64_t disk_reads_of(const Read& read, const std::vector<SeqNum>& expected) {
+    const uint64_t before = cluster.primary(0).disk().counts().reads;
+    EXPECT_EQ(engine(1).call(read).seqs(), expected) << read.tag;
+    return cluster.primary(0).disk().counts().reads - before;
+  }
+  uint64_t disk_reads_to_replay(size_t index) { return disk_reads_of({.tag = flow(index)}, seqs[index]); }
+
+  std::array<std::vector<SeqNum>, kWorkflows> seqs;
+};
+
+TEST_F(TagPages, GiveAStepOneReadAndAResumeAtMostFour) {
+  run_workflows(20);
+  EXPECT_LE(disk_reads_of({.tag = flow(0), .limit = 1, .backward = true}, {seqs[0].back()}), 1);
+  EXPECT_LE(disk_reads_of({.tag = flow(1), .after = seqs[1][18]}, {seqs[1].back()}), 1);
+  for (size_t i = 0; i < kWorkflows; ++i) EXPECT_LE(disk_reads_to_replay(i), 4);
+}
+
+TEST_F(TagPages, ServeWorkflowsThatHaveOutlivedTheRetention) {
+  run_workflows(20);
+  trim_all(true);
+  for (size_t i = 0; i < kWorkflows / 2; ++i) EXPECT_LE(disk_reads_to_replay(i), 4);
+  for (size_t i = kWorkflows / 2; i < kWorkflows; ++i)
+    EXPECT_LE(disk_reads_of({.tag = flow(i), .after = seqs[i][18]}, {seqs[i].back()}), 1);
+}
+
+TEST_F(TagPages, ComeToAnUnheldTagWithItsFirstColdRead) {
+  run_workflows(20, kNone);
+  EXPECT_GT(disk_reads_to_replay(0), 10);
+  EXPECT_EQ(metric("storage_page_answers_total"), 0);
+  for (size_t i = 1; i < kWorkflows; ++i) disk_reads_to_replay(i);
+  EXPECT_LE(disk_reads_to_replay(0), 2);
+  EXPECT_EQ(metric("storage_page_answers_total"), 1);
+
+  trim(seqs[0][10]);
+  EXPECT_EQ(engine(1).read(flow(0)).error, ErrorCode::kTrimmed);
+  disk_reads_of({.tag = flow(0), .after = seqs[0][9]}, {seqs[0].begin() + 10, seqs[0].end()});
+  trim_all(true);
+  EXPECT_THAT(engine(1).read(flow(1)).seqs(), IsEmpty());
+  EXPECT_EQ(engine(1).read(flow(2), seqs[2][5]).error, ErrorCode::kTrimmed);
+}
+
+TEST_F(TagPages, KeepNothingThatAReleaseHasGivenUp) {
+  run_workflows(10);
+  trim_all();
+  const SeqNum tail = cluster.state().tail();
+  ASSERT_TRUE(engine(0).insist(Release{flow(0), std::nullopt, tail}).ok());
+  ASSERT_TRUE(engine(0).insist(Release{flow(1), seqs[1][5], tail}).ok());
+  step(2, kRelease);
+  trim_all();
+  for (size_t i = 0; i < 3; ++i) EXPECT_EQ(engine(1).read(flow(i)).error, ErrorCode::kTrimmed);
+  disk_reads_of({.tag = flow(1), .after = seqs[1][4]}, {seqs[1].begin() + 5, seqs[1].end()});
+}
+
+TEST_F(TagPages, LoseAnErasedRecordOfAnotherTag) {
+  run_workflows(3);
+  const std::string secret = "the customer's address";
+  for (size_t i = 0; i < kWorkflows; ++i)
+    seqs[i].push_back(append("customer", text(i), {.data = secret, .also = {flow(i)}}));
+  run_workflows(10);
+  disk_reads_to_replay(0);
+  engine(0).erase_and_wait({"customer", cluster.state().tail()});
+  EXPECT_EQ(cluster.find_on_disks(secret), "");
+  for (size_t i = 0; i < kWorkflows; ++i) EXPECT_EQ(engine(1).read(flow(i)).records.at(3).id, kErasedId);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.find_on_disks(secret), "");
+}
+
+TEST_F(TagPages, OutlastTheirFilesWhileTheirWorkflowSleeps) {
+  run_workflows(20);
+  for (size_t round = 0; round < 100; ++round) {
+    for (size_t i = 1; i < kWorkflows; ++i) {
+      step(i, round % 10 == 9 ? kRelease : kHold);
+      disk_reads_to_replay(i);
+    }
+    cluster.run_for(100ms);
+  }
+  EXPECT_GT(metric("storage_pages_cleaned_total"), 0);
+  EXPECT_LT(metric("storage_page_bytes"), metric("storage_page_written_bytes_total") / 3);
+  EXPECT_LE(disk_reads_to_replay(0), 4);
+}
+
+TEST_F(TagPages, CostNothingForAWorkflowThatEndsInMemory) {
+  for (size_t i = 0; i < kWorkflows; ++i) {
+    for (const wire::HoldChange hold : {kHold, kNone, kRelease}) step(i, hold);
+    disk_reads_to_replay(i);
+    append_many("filler", 2, 4 * kKiB);
+  }
+  EXPECT_EQ(metric("storage_pages_begun_total"), 0);
+}
+
+TEST_F(TagPages, LetGoOfATagThatIsOnlyAppendedTo) {
+  run_workflows(1);
+  ASSERT_EQ(metric("storage_pages"), kWorkflows);
+  append_many(flow(0), 300);
+  cluster.run_for(1s);
+  EXPECT_EQ(metric("storage_pages"), kWorkflows - 1);
+}
+
+}  // namespace
+}  // namespace metalog::sim
