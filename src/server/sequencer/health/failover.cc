@@ -311,7 +311,8 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
   return best;
 }
 
-// Each move evens out two loops, or leaves the loops as even and evens out two nodes, so the moves end.
+// Each move evens out two loops, or leaves the loops as even and evens out two nodes, or goes from a cold
+// replica to a warm one. None goes to a cold one, so the moves end.
 void Failover::spread(entry::ShardChanges& entry) {
   const Time now = clock_.now();
   const size_t most = std::clamp<size_t>(tip_.shard_count() / kShardsPerSpreadMove, 1, kMostSpreadMoves);
@@ -324,7 +325,8 @@ void Failover::spread(entry::ShardChanges& entry) {
       const Load to = load_of(replica);
       const int weight = weight_of(id);
       const bool evens = std::pair(to.loop + weight, to.node + weight) < std::pair(from.loop, from.node);
-      return !evens || !may_take_over(id, replica) || on_probation(replica) || !is_steady(replica);
+      const bool gains = evens || progress_.is_cold(id, state.primary);
+      return !gains || !may_take_over(id, replica) || on_probation(replica) || !is_steady(replica);
     });
     if (const auto primary = choose(id, lighter)) move_primary(id, *primary, entry);
   }

@@ -7,8 +7,6 @@
 namespace metalog::storage {
 namespace {
 
-// What has changed since the last commit is behind after a restart.
-constexpr Duration kCommitInterval = 1s;
 constexpr Duration kLongestCheckpointDelay = 1s;
 constexpr Duration kMeasureInterval = 250ms;
 
@@ -103,7 +101,7 @@ struct PageStore::Parts {
   Time commit() {
     const bool is_hurried = commits_wanted > commits_begun;
     if (stage == Stage::kIdle && (is_hurried || journal.has_news())) {
-      if (commit_at == kNever) commit_at = env.now + kCommitInterval;
+      if (commit_at == kNever) commit_at = env.now + options.commit_interval;
       if (env.now < commit_at && !is_hurried) return commit_at;
       commit_at = kNever;
       follow_replicas();
