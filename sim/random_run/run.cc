@@ -40,6 +40,26 @@ void draw_any_shape(ClusterOptions& options) {
   options.storage_nodes = options.f + 1 + random.below(options.f + 2);
 }
 
+// Mostly so small and quick that a run's few fetches meet pages, their cleaning, and their way to a
+// successor.
+void draw_pages(ClusterOptions& options) {
+  Random random(hash64(encoded(options.seed)));
+  options.live_bytes = one_of<size_t>(random, {1, 4 * kKiB, 32 * kKiB});
+  storage::PageOptions& pages = options.pages;
+  pages.enabled = true;
+  pages.head_bytes = one_of<size_t>(random, {100, 1000, 2300});
+  pages.stripe_bytes = one_of<size_t>(random, {8, 32}) * kKiB;
+  if (random.chance(0.15)) pages.most_bytes = any_scale(random, 32 * kKiB, 512 * kKiB);
+  if (random.chance(0.15)) pages.most_files = any_scale(random, 2, 16);
+  pages.write_delay = any_scale(random, 1ms, 100ms);
+  pages.commit_interval = any_scale(random, 10ms, 500ms);
+  pages.mirror_interval = any_scale(random, 10ms, 100ms);
+  pages.checks_every_answer = random.chance(0.5);
+  if (random.chance(0.2)) return;
+  options.log.recent_bytes = 4 * kKiB;
+  options.log.cache_bytes = 16 * kKiB;
+}
+
 ClusterOptions draw_cluster(Random& random) {
   ClusterOptions options{.seed = random.next()};
   if (options.seed % 3 == 0) options.tag_hash_version = kForgeableTagHash;
@@ -74,15 +94,7 @@ ClusterOptions draw_cluster(Random& random) {
   options.index.cache_bytes = one_of<size_t>(random, {16, 1024}) * kKiB;
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
   options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
-  if (options.seed / 4 % 2 == 1) {
-    options.live_bytes = std::array<size_t, 3>{1, 4 * kKiB, 32 * kKiB}[options.seed % 3];
-    options.pages = {.enabled = true,
-                     .head_bytes = std::array<size_t, 2>{100, 1000}[options.seed / 8 % 2],
-                     .stripe_bytes = std::array<size_t, 2>{8 * kKiB, 32 * kKiB}[options.seed / 16 % 2],
-                     .write_delay = 20ms,
-                     .checks_every_answer = options.seed % 2 == 0};
-    if (options.seed % 5 != 0) options.log.recent_bytes = 4 * kKiB, options.log.cache_bytes = 16 * kKiB;
-  }
+  if (options.seed / 4 % 4 != 0) draw_pages(options);
   options.id_grace_records = options.seed / 8 % 2 * 20;
   options.turn_requests = 1;
   options.id_window = std::array<Duration, 4>{0s, 50ms, 400ms, 3s}[options.seed / 65536 % 4];
@@ -159,6 +171,8 @@ RunResult run_seed(const RunOptions& options) {
   result.faults =
       work_under_faults(cluster, workload, options.mode == Mode::kCalm ? nullptr : &faults, random);
   result.answers = workload.answers();
+  for (const Host* host : cluster.hosts(Role::kStorage))
+    result.from_pages += host->up() ? static_cast<uint64_t>(host->metric("storage_page_answers_total")) : 0;
   workload.stop();
   faults.heal();
   if (options.mode == Mode::kBeyondF) {

@@ -24,7 +24,8 @@ struct RunOptions {
 struct RunResult {
   std::string failure;  // Empty if it passed.
   uint64_t digest = 0;
-  uint64_t answers = 0;  // Final ones, while the faults went on.
+  uint64_t answers = 0;     // Final ones, while the faults went on.
+  uint64_t from_pages = 0;  // Replicas' answers in that time. A restart loses the count.
   uint64_t faults = 0;
   Duration simulated{};
 };

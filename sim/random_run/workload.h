@@ -36,6 +36,7 @@ class Workload {
   void straggle();
   void outlast_a_hold();
   void live_through_holds();
+  void ship();
   void reuse_id();
   void regroup();
   void race_on_condition();
@@ -66,6 +67,7 @@ class Workload {
   std::function<void()> attempts_of(const Append& append);
   void send_in_turn(std::vector<std::function<Request()>> requests, std::function<void()> done);
   void change_hold(const std::shared_ptr<std::vector<Append>>& appends, size_t changes);
+  void take_steps(const std::string& tag, size_t steps);
   Request any_change(std::vector<Append>& appends);
   void send(Request request, Client::Callback done);
   void submit(const Append& append, size_t retries = 3);

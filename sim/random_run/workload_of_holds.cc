@@ -43,6 +43,28 @@ void Workload::live_through_holds() {
   send(first, [this, appends](const Answer& /*answer*/) { change_hold(appends, 4 + random_.below(12)); });
 }
 
+void Workload::ship() {
+  Append first = new_append(tags_.emplace_back(text("t", tags_.size())));
+  first.hold = random_.chance(0.8) ? kHold : kNone;
+  send(first,
+       [this, tag = first.tag](const Answer& /*answer*/) { take_steps(tag, any_scale(random_, 4, 40)); });
+}
+
+// The records lie far enough apart to leave memory, so that the tag's page grows, is written and is read
+// back.
+void Workload::take_steps(const std::string& tag, size_t steps) {
+  if (steps == 0) return;
+  cluster_.world().scheduler().after(any_scale(random_, 1ms, 200ms), [=, this] {
+    const Read read = random_.chance(0.3) ? Read{.tag = tag} : Read{.tag = tag, .limit = 1, .backward = true};
+    send(read, [=, this](const Answer& /*page*/) {
+      Append append = new_append(tag, random_.chance(0.05) ? 1 : 0);
+      append.records[0].data.resize(any_scale(random_, 100, 2000), 's');
+      if (random_.chance(0.05)) append.if_last = last_[tag];
+      send(append, [=, this](const Answer& /*answer*/) { take_steps(tag, steps - 1); });
+    });
+  });
+}
+
 // Most changes wait for the one before. The others race it, or are held up while later ones overtake them.
 void Workload::change_hold(const std::shared_ptr<std::vector<Append>>& appends, size_t changes) {
   if (changes == 0) return;

@@ -29,6 +29,7 @@ struct Tally {
   std::atomic<uint64_t> passed;
   std::atomic<uint64_t> failed;
   std::atomic<uint64_t> answers;
+  std::atomic<uint64_t> from_pages;
   std::atomic<uint64_t> faults;
   std::atomic<uint64_t> simulated_ms;
   std::array<std::atomic<uint64_t>, kMaxJobs> running;  // Each worker's seed.
@@ -49,6 +50,7 @@ void work(const SweepOptions& options, Tally& tally, size_t worker) {
     RunResult result = run_seed(run);
     if (options.twice && run_seed(run).digest != result.digest) result.failure += "a second run differed\n";
     tally.answers += result.answers;
+    tally.from_pages += result.from_pages;
     tally.faults += result.faults;
     tally.simulated_ms += result.simulated / 1ms;
     if (result.failure.empty()) {
@@ -73,7 +75,8 @@ void print_summary(const Tally& tally) {
   const uint64_t cpu_ms = (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000 +
                           (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1000;
   std::cout << tally.passed << " seeds passed, " << tally.failed << " failed: " << tally.faults << " faults, "
-            << tally.answers << " answers under them, " << tally.simulated_ms / 1000 << " s simulated, "
+            << tally.answers << " answers under them, " << tally.from_pages << " fetches from pages, "
+            << tally.simulated_ms / 1000 << " s simulated, "
             << cpu_ms / std::max<uint64_t>(1, tally.passed + tally.failed) << " ms of CPU a seed\n";
 }
 
