@@ -103,7 +103,7 @@ prepare: build/build.ninja build-sanitize/build.ninja test-packages typescript .
 packages:
 	@tools/install-packages tools/packages.txt
 
-test-packages: .tools/prometheus .tools/nginx .tools/python .tools/seaweedfs node_modules/.package-lock.json
+test-packages: .tools/prometheus .tools/nginx .tools/python .tools/seaweedfs .tools/helm node_modules/.package-lock.json
 	@tools/install-packages tools/test-packages.txt
 
 # Unpacked, since installing them would start servers.
@@ -130,6 +130,9 @@ build-sanitize/build.ninja: | packages
 
 .tools/seaweedfs:
 	@$(call fetch,seaweedfs=4) || echo "The tests of S3 need micromamba, and are skipped."
+
+.tools/helm:
+	@$(call fetch,kubernetes-helm=4) || echo "The tests of the Helm chart need micromamba, and are skipped."
 
 .tools/ruff:
 	micromamba create -q -y -p $(CURDIR)/.tools/ruff -c conda-forge ruff

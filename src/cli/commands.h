@@ -17,6 +17,7 @@ void on_run(CLI::App& command, std::function<Status()> action);
 void add_local_commands(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_probe_command(CLI::App& app);
 void add_console_command(CLI::App& app);
 void add_member_commands(CLI::App& app);
 void add_excuse_command(CLI::App& member);

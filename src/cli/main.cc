@@ -26,6 +26,7 @@ int run(int argc, char** argv) {
 
   add_local_commands(app);
   add_status_command(app);
+  add_probe_command(app);
   add_console_command(app);
   add_record_commands(app);
   add_workflow_commands(app);

@@ -113,8 +113,8 @@ Status check_erasures_stay(const backup::OldMetalogs& old) {
       boost::join(folders, ", "))};
 }
 
-// Copied folders that are put back have only the clock to raise their fences. So the margin that a restore adds
-// to a storage folder's must not leave them ahead of it.
+// Copied folders that are put back have only the clock to raise their fences. So the margin that a restore
+// adds to a storage folder's must not leave them ahead of it.
 void await_clock(uint64_t fence) {
   constexpr uint64_t kLongestWaitMs = 5000;
   const uint64_t now_ms = unix_time_ms();
