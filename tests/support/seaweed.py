@@ -26,8 +26,8 @@ def free_ports(count: int) -> list[int]:
 
 
 class Seaweed:
-    def __init__(self) -> None:
-        self.dir = Path(tempfile.mkdtemp(prefix="metalog-"))
+    def __init__(self, data: Path | None = None) -> None:
+        self.dir = Path(tempfile.mkdtemp(prefix="metalog-", dir=data))
         keys = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
         identity = {"name": "test", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
         (self.dir / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -38,7 +38,7 @@ class Seaweed:
         self.ports = list(ports.values())
         self.endpoint = f"http://127.0.0.1:{ports['s3.port']}"
         command = [
-            WEED,
+            str(WEED),
             "server",
             f"-dir={self.dir}",
             "-ip=127.0.0.1",
@@ -96,7 +96,9 @@ class Seaweed:
         if versioned:
             setting = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
             self.call("PUT", f"{name}?versioning=", setting).check_returncode()
-        eventually("it takes an object", lambda: self.call("PUT", f"{name}/first", "x").returncode == 0)
+        # A new store takes one object at once, and stalls the next for about 15 s.
+        for _ in range(2):
+            eventually("it takes an object", lambda: self.call("PUT", f"{name}/first", "x").returncode == 0)
 
     def close(self) -> None:
         self.process.kill()

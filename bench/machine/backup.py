@@ -1,0 +1,161 @@
+#!/usr/bin/env python3
+"""Measures the continuous backup under the main job, with a SeaweedFS on loopback as its store.
+
+cost      runs the closed loop with and without the backup, by turns
+disaster  kills the whole cluster, restores it from the store, and compares the records
+"""
+
+import argparse
+import json
+import os
+import shlex
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from cluster import ROOT, Cluster, fresh_cluster
+from seaweed import Seaweed
+
+sys.path.append(str(ROOT / "clients/python/src"))
+from metalog import Client
+
+_URL = "s3://backup/log"
+
+
+@contextmanager
+def _store(options: argparse.Namespace) -> Iterator[None]:
+    """It stands for a distant one, so it gets cores and a disk of its own."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[-options.store_cores :])
+    store = Seaweed(options.store_data)
+    try:
+        os.sched_setaffinity(0, cores[: -options.store_cores])
+        environment = store.environment()
+        os.environ.clear()
+        os.environ.update(environment)
+        store.make_bucket("backup")
+        yield
+    finally:
+        store.close()
+        os.sched_setaffinity(0, cores)
+
+
+def _status(cluster: Cluster) -> dict[str, Any]:
+    status: dict[str, Any] = json.loads(cluster.run("status --json"))
+    return status
+
+
+def _cost(options: argparse.Namespace) -> None:
+    rates: dict[bool, list[float]] = {False: [], True: []}
+    for backs_up in [False, True] * options.turns:
+        up = f"{options.up} --set backup.url={_URL}" if backs_up else options.up
+        with (
+            _store(options),
+            fresh_cluster(options.metalog, options.data, up) as cluster,
+            ThreadPoolExecutor() as pool,
+        ):
+            load = pool.submit(cluster.bench, f"{options.bench} --seconds {options.seconds}")
+            lags = []
+            while not load.done():
+                lags.append((_status(cluster)["backup"] or {"lag_ms": 0})["lag_ms"] / 1000)
+                time.sleep(1)
+            result = load.result()
+        rates[backs_up].append(result["steps_per_s"])
+        print(
+            f"{'with' if backs_up else 'without'}: {result['steps_per_s']:.0f} steps/s,",
+            f"{result['server_cpu_us_per_step']:.1f} us, append p99 {result['append_ms']['p99']:.1f} ms,",
+            f"worst lag {max(lags):.1f} s",
+            flush=True,
+        )
+    print(f"ratio {statistics.median(rates[True]) / statistics.median(rates[False]):.3f}")
+
+
+def _records(cluster: Cluster, after: int, upto: int) -> list[dict[str, Any]]:
+    lines = cluster.run(f"read --json --after {after} --upto {upto}").splitlines()
+    return [record for record in map(json.loads, lines) if not record["tag"].startswith("customer/")]
+
+
+def _work_until_the_end(cluster: Cluster, options: argparse.Namespace) -> list[tuple[float, int]]:
+    """Returns the tail at many moments, of which the last is that of the disaster."""
+    nodes = _status(cluster)["nodes"]
+    tails: list[tuple[float, int]] = []
+    command = [
+        str(cluster.metalog),
+        "bench",
+        "--dir",
+        str(cluster.folder),
+        *shlex.split(options.bench),
+        "--hold",
+    ]
+    command += ["--trim", str(options.seconds / 3), "--seconds", "1000"]
+    engines = [node["address"] for node in nodes if node["role"] == "engine"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as load, Client(engines) as client:
+        try:
+            began, victims = time.monotonic(), ["storage1"]
+            while (passed := time.monotonic() - began) < options.seconds:
+                if victims and passed > options.seconds - options.kill_before:
+                    cluster.kill(victims.pop())
+                client.append(f"customer/{len(tails)}", "an address")
+                client.erase(f"customer/{len(tails)}")
+                tails.append((time.monotonic(), client.tail()))
+                time.sleep(0.05)
+            cluster.kill(*(node["name"] for node in nodes if node["name"] != "storage1"))
+            return [*tails, (time.monotonic(), sys.maxsize)]
+        finally:
+            load.kill()
+
+
+def _disaster(options: argparse.Namespace) -> None:
+    up = f"{options.up} --set backup.url={_URL}"
+    with _store(options), fresh_cluster(options.metalog, options.data, up) as lost:
+        tails = _work_until_the_end(lost, options)
+        restored = Cluster(options.metalog, lost.folder / "restored")
+        try:
+            began = time.monotonic()
+            restored.run(f"restore {_URL} {options.up}")
+            restored.run("up")
+            took = time.monotonic() - began
+            tail = int(restored.run("tail"))
+            lost.run("up")  # Only now, or its backup would go on.
+            after = _status(lost)["trimmed_before"] - 1
+            upto = min(tail, after + options.most_compared)
+            records = _records(restored, after, upto)
+            assert records and records == _records(lost, after, upto), "the records differ"
+        finally:
+            restored.run("down", check=False)
+    loss = tails[-1][0] - max(moment for moment, then in tails if then <= tail)
+    print(
+        f"lost at most {loss:.2f} s, restored in {took:.1f} s, {len(records)} records are equal", flush=True
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("job", choices=["cost", "disaster"])
+    parser.add_argument("--turns", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument(
+        "--kill-before", type=float, default=2, help="seconds from a node's death to the disaster"
+    )
+    parser.add_argument("--most-compared", type=int, default=500_000, help="records")
+    parser.add_argument("--up", default="", help="flags of `metalog up`")
+    parser.add_argument("--bench", default="", help="flags of `metalog bench`")
+    parser.add_argument("--store-cores", type=int, default=1)
+    parser.add_argument("--store-data", type=Path, default=Path("/dev/shm"))
+    parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
+    parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="a folder on the disk to use")
+    options = parser.parse_args()
+    if options.job == "cost":
+        _cost(options)
+    for _ in range(options.turns if options.job == "disaster" else 0):
+        _disaster(options)
+
+
+if __name__ == "__main__":
+    main()
