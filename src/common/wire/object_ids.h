@@ -20,6 +20,9 @@ inline bool is_note_of_an_object(Bytes id) {
   return id.starts_with(kPriorityKind) || id.starts_with(kFenceKind) || id.starts_with(wire::kSignalPrefix);
 }
 
+// Only a queue's consumers can give its room back, so these records pass where a new hold is refused.
+inline bool serves_a_take(Bytes id) { return id.starts_with(kQueueKind) || id.starts_with(kLeaseKind); }
+
 // Of the tag that has a queue's jobs. Every record there is one, whatever its ID, but for a release's note.
 inline constexpr Bytes kItemsEnding = "/$items";
 inline constexpr Bytes kDeadLettersEnding = "/$dead";

@@ -15,9 +15,8 @@ wire::QuotaRoom Meter::room_for(const RecordView& first, uint64_t size_bytes) co
   const uint64_t reserve = limit / 4;
   if (stored >= limit + reserve) return kNone;
   const bool is_job = first.tag.ends_with(kItemsEnding);
-  // A take needs these and the dead letters, whose tags may not be held yet.
-  if (first.id.starts_with(kQueueKind) || first.id.starts_with(kLeaseKind)) return kSome;
-  // Dead letters leave room for the values that drop their jobs.
+  if (serves_a_take(first.id)) return kSome;
+  // A take needs the dead letters too. They leave room for the values that drop their jobs.
   if (is_job && first.tag.substr(0, first.tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding))
     return stored + size_bytes <= limit + reserve - reserve / 8 ? kSome : kNone;
   if ((is_job || first.id.starts_with(wire::kSignalPrefix)) && stored + size_bytes > limit + reserve / 2)

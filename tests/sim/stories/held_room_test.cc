@@ -219,6 +219,18 @@ TEST_F(CrowdedByHolds, TakesNewOnesAfterReleasesThoughTheTrimPointCannotRise) {
   EXPECT_TRUE(hold(count).ok());
 }
 
+TEST_F(CrowdedByHolds, TakesTheFirstValueOfAQueue) {
+  for (size_t count = 0; hold(count).ok(); ++count) {
+    trim(cluster.state().tail() + 1);
+    cluster.run_for(200ms);
+  }
+  const auto hold_value = [&](const std::string& id) {
+    return engine(0).append("jobs", id, {.data = "{}", .hold = wire::HoldChange::kHold});
+  };
+  EXPECT_EQ(hold_value("$state/1").error, ErrorCode::kDiskFull);
+  EXPECT_TRUE(hold_value("$queue/1").ok());
+}
+
 struct CrowdedByFurtherTags : Story {
   CrowdedByFurtherTags() : Story({.log = {.segment_bytes = 64 * kKiB, .capacity_bytes = 8 * kMiB}}) {}
 };

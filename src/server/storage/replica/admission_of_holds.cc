@@ -1,4 +1,5 @@
 // The part of Admission that deals with holds.
+#include "common/wire/object_ids.h"
 #include "common/wire/workflow.h"
 #include "server/storage/replica/admission.h"
 
@@ -163,7 +164,8 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
       return {.hold = {HoldChange::kHoldIfNew, tag, last, forgotten, known_forgetting, {}, hold_.ended_at()}};
   }
 
-  if (context_.held_disk.is_crowded(context_.log.stored_bytes()) && !reserves_a_rate(proposal)) {
+  if (context_.held_disk.is_crowded(context_.log.stored_bytes()) && !reserves_a_rate(proposal) &&
+      !serves_a_take(proposal.records[0].id)) {
     Hold hold;
     if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
     if (hold.state() != HoldState::kHeld)
