@@ -30,6 +30,7 @@ struct Arguments {
   std::string name;
   std::string key;
   std::string fair_key;
+  std::string traceparent;
   std::vector<std::string> labels;
   std::string event;
   std::string signal_id;
@@ -86,6 +87,7 @@ Result<std::string> value_of(const Arguments& arguments) {
 Result<dispatcher::Traits> traits_of(const Arguments& arguments) {
   dispatcher::Traits traits;
   if (const auto mistake = traits.set_fair_key(arguments.fair_key)) return Failure{*mistake};
+  if (const auto mistake = traits.set_traceparent(arguments.traceparent)) return Failure{*mistake};
   for (const std::string& label : arguments.labels) {
     if (const auto mistake = traits.add_label(label)) return Failure{*mistake};
   }
@@ -335,6 +337,7 @@ void add_workflow_commands(CLI::App& app) {
       ->check(not_empty());
   command->add_option("--fair-key", arguments->fair_key,
                       "Workflows with different keys take turns for calls");
+  command->add_option("--traceparent", arguments->traceparent, "W3C's header, for each of its calls");
   command->add_option("--label", arguments->labels, "NAME=VALUE, to find it by. Up to 8")
       ->allow_extra_args(false);
 

@@ -93,6 +93,7 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
   for (const auto& [name, value] : summary.traits.labels)
     out += text("label ", escaped(name), '=', escaped(value), '\n');
   if (!summary.traits.fair_key.empty()) out += text("fair key ", escaped(summary.traits.fair_key), '\n');
+  if (!summary.traits.traceparent.empty()) out += text("traceparent ", summary.traits.traceparent, '\n');
   for (const std::string& event : summary.events) out += text("waits for the event ", escaped(event), '\n');
   for (const std::string& child : summary.children) out += text("waits for the child ", escaped(child), '\n');
   if (summary.until_ms != Workflow::kNoTime) out += text("waits until ", format_time(summary.until_ms), '\n');

@@ -46,6 +46,15 @@ TEST_P(CutOffFromAFunction, AnotherMakesTheCallsUntilItReachesThat) {
   EXPECT_TRUE(await_ends(60, 2s));
 }
 
+TEST_P(CutOffFromAFunction, ACallKeepsItsTraceInAnErrand) {
+  const std::string trace = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+  before_call = [&](const dispatcher::Call& call) {
+    EXPECT_EQ(call.traceparent, call.id.starts_with("ship/traced/") ? trace : "");
+  };
+  start_many("ship/traced/", 8, {.traits = {.traceparent = trace}});
+  EXPECT_TRUE(end_in_place(28));
+}
+
 TEST_P(CutOffFromAFunction, NobodyStepsDownForOneThatIsDown) {
   dispatchers[1].unreachable = {"ship/"};
   for (int seconds = 0; seconds < 60; ++seconds, cluster.run_for(1s)) {

@@ -16,11 +16,12 @@ import tomllib
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 from api import Api
 from local_cluster import METALOG, LocalCluster
 from secure_cluster import SecureCluster, metalog
-from watching import PATIENCE_S, eventually, metrics
+from watching import PATIENCE_S, eventually, fetch, metrics
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -207,6 +208,26 @@ class Calls(FunctionCase):
         eventually("all have ended", lambda: not self.listed())
         eventually("the new URL has had the calls", lambda: new.calls.qsize() >= len(ids))
         eventually("it has them all", lambda: metrics([second["http"]])["dispatcher_partitions"] == 4)
+
+    def test_each_call_has_the_starts_trace_and_is_counted_for_its_function(self):
+        trace = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
+        server = self.serve(self.wait_once)
+        self.begin(LocalCluster, "--function", f"ship/=http://localhost:{server.port}", engines=1)
+        url = self.cluster.nodes("engine")[0]["http"]
+        self.do("workflows", "start", "ship/flag", "--traceparent", trace)
+        self.assertIn("W3C", self.refusal("workflows", "start", "ship/bad", "--traceparent", "00-1"))
+        for id, header in ("ship/header", trace), ("ship/unreadable", trace[:-1] + "x"):
+            start = Request(f"{url}/v1/workflows/start?id={id}", b"", {"traceparent": header})
+            urlopen(start, timeout=PATIENCE_S).close()
+        for id in (expected := {"ship/flag": trace, "ship/header": trace, "ship/unreadable": None}):
+            self.await_state(id, "waiting")
+            self.do("workflows", "signal", id, "customs")
+            self.await_state(id, "ended")
+        for _, headers, body in (server.calls.get(timeout=PATIENCE_S) for _ in range(6)):
+            self.assertEqual(headers["traceparent"], expected[json.loads(body)["id"]])
+        self.assertRegex(
+            fetch(f"{url}/metrics")[1], r'function_calls_total{function="ship/",version=""} [1-9]'
+        )
 
     def test_each_way_to_fail_is_recorded_and_no_redirect_is_followed(self):
         elsewhere = self.serve(self.wait_once)

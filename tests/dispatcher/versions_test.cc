@@ -65,6 +65,17 @@ TEST_F(Versioned, SeventyKeepTheirWorkflowsThroughTrimsAndRestarts) {
     EXPECT_THAT(versions[text("ship/", release)], ElementsAre(text(release)));
 }
 
+TEST_F(Versioned, ASavedTableHasTheTracesToo) {
+  const std::string trace = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+  before_call = [&](const dispatcher::Call& call) { EXPECT_EQ(call.traceparent, trace); };
+  start_many("ship/", 40, {.signals = 1, .traits = {.traceparent = trace}});
+  ASSERT_TRUE(await_waiting(40));
+  trim_all();
+  restart_all();
+  signal_many("ship/", 40);
+  EXPECT_TRUE(await_ends(40));
+}
+
 TEST_F(Versioned, AVersionIsInTheHistoryBeforeTheFirstCall) {
   deploy("1");
   fate = [](const std::string& /*id*/) { return Fate::kHangs; };

@@ -109,7 +109,8 @@ class EveryRoute(unittest.TestCase):
         workflow.start(cls.root, "a/flow", "SECRET")
         workflow.schedule(cls.root, "a/report/", "0 0 29 2 *", "SECRET")
         # It answers no call, so nothing is appended to its workflows.
-        url = f"http://127.0.0.1:{cls.enterClassContext(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}/"
+        listener = cls.enterClassContext(socket.create_server(("127.0.0.1", 0)))
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}/"
         for version in "12":
             workflow.register(
                 cls.root, "a/versioned/", url, version=version, call_timeout=3000, concurrency=1

@@ -7,6 +7,7 @@
 | `stalls` | Pairs of a request ID's part and a gate. The next such append waits there, as if frozen. |
 | `freeze` | A number and a gate. From that append or request to the bank on, all wait there. |
 | `code` | The version of the workflow's code. |
+| `check` | A prefix. In place of the call, `workflow.check` replays those workflows. |
 | `fields` | They replace those of the dispatcher's call. |
 """
 
@@ -67,6 +68,13 @@ class Stories(WithDrivers):
         answer = self.begin_call(id, name, **options)()
         self.assertEqual(answer["status"], status, answer["text"])
         return answer
+
+    def misfits(self, prefix, name, **options):
+        """The check must neither write nor call anything."""
+        tail = self.client.tail()
+        answer = self.begin_call(prefix, name, check=prefix, **options)()
+        self.assertEqual((answer["calls"], list(self.client.records(prefix=prefix, after=tail))), ([], []))
+        return answer["misfits"]
 
     def begin_with(self, id, name, input=None, **options):
         self.assertTrue(workflow.start(self.client, id, input))

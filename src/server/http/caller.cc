@@ -421,6 +421,7 @@ class CallingThread {
     body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to->body_end);
     out = to->head;
     boost::algorithm::hex_lower(sign(keys.signing, body_), std::back_inserter(out));
+    if (!call.traceparent.empty()) out.append("\r\ntraceparent: ").append(call.traceparent);
     out.append("\r\nContent-Length: ").append(std::to_string(body_.size())).append("\r\n\r\n").append(body_);
   }
 

@@ -33,6 +33,7 @@ struct Request {
   std::optional<std::string>
       token;  // In its normal form. From the first Authorization header, if it has a bearer's.
   std::vector<std::string> idempotency_keys;
+  std::string traceparent;
   std::string precondition;  // The name of a header such as If-Match, if it has one.
   bool from_web_page = false;
   // Over plain HTTP to another machine, a browser leaves out the headers that say so. But it always names a

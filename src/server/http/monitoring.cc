@@ -67,6 +67,13 @@ void add_queue_metrics(NodeHealth& health, const objects::QueueSizes& sizes, boo
   }
 }
 
+void add_function_metrics(NodeHealth& health, Bytes prefix, Bytes version,
+                          const std::vector<Metric>& metrics) {
+  const std::string labels =
+      "function=\"" + escaped_label(prefix) + "\",version=\"" + escaped_label(version) + "\"";
+  for (const Metric& metric : metrics) health.labelled.push_back({labels, metric});
+}
+
 Response render_health(const NodeHealth& health) {
   if (health.problem.empty()) return {200, R"({"status":"ok"})"};
   return {503, json::of(client::Error{.retry = true, .message = health.problem})};

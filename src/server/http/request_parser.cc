@@ -75,6 +75,8 @@ void RequestParser::on_header_field(Field field, Text name, Text value, Error& e
   }
   if (beast::iequals(name, "Idempotency-Key")) {
     request_.idempotency_keys.emplace_back(value);
+  } else if (beast::iequals(name, "traceparent")) {
+    request_.traceparent = value.size() <= 55 ? value : "";
   } else if (beast::iequals(name, "Sec-Fetch-Site")) {
     request_.from_web_page |= !value.empty() && value != "none";
   } else if (beast::iequals(name, "Sec-Fetch-Mode")) {

@@ -254,8 +254,13 @@ void retry_workflow(Exchange& exchange) {
 void start_workflow(Exchange& exchange) {
   const dispatcher::Addressee to = take_addressee(exchange);
   QueryString& query = exchange.query;
-  const dispatcher::StartOptions options{query.take("name").value_or(""), take_traits(query),
-                                         query.take("key").value_or("")};
+  dispatcher::StartOptions options{query.take("name").value_or(""), take_traits(query),
+                                   query.take("key").value_or("")};
+  // W3C has a receiver ignore a header that it can't read.
+  std::ignore = options.traits.set_traceparent(exchange.request.traceparent);
+  if (const auto given = query.take("traceparent")) {
+    if (const auto mistake = options.traits.set_traceparent(*given)) query.fail(*mistake);
+  }
   client::Session* session = exchange.begin();
   if (session == nullptr) return;
   const auto log = log_for(*session, exchange.timeout);

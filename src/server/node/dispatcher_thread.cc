@@ -9,6 +9,7 @@
 
 #include "common/security/function_keys.h"
 #include "server/http/caller.h"
+#include "server/http/monitoring.h"
 #include "server/runtime/logging.h"
 #include "server/runtime/system.h"
 #include "server/workflows/calls/dispatcher.h"
@@ -101,15 +102,21 @@ class Driver final : public DispatcherThread {
     future.wait_for(kPatience);
   }
 
-  std::vector<Metric> metrics() override {
-    const auto answer = std::make_shared<std::promise<std::vector<Metric>>>();
+  void add_metrics(NodeHealth& health) override {
+    using Metrics = std::pair<std::vector<Metric>, std::vector<dispatcher::FunctionMetrics>>;
+    const auto answer = std::make_shared<std::promise<Metrics>>();
     auto future = answer->get_future();
     asio::post(context_, [this, answer] {
-      Health health;
-      if (dispatcher_) dispatcher_->describe(health);
-      answer->set_value(std::move(health.metrics));
+      if (!dispatcher_) return answer->set_value({});
+      Health own;
+      dispatcher_->describe(own);
+      answer->set_value({std::move(own.metrics), dispatcher_->describe_functions()});
     });
-    return future.wait_for(kPatience) == std::future_status::ready ? future.get() : std::vector<Metric>();
+    if (future.wait_for(kPatience) != std::future_status::ready) return;
+    Metrics metrics = future.get();
+    health.dispatcher = std::move(metrics.first);
+    for (const auto& [prefix, version, each] : metrics.second)
+      http::add_function_metrics(health, prefix, version, each);
   }
 
  private:

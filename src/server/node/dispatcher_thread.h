@@ -4,6 +4,7 @@
 
 #include "common/actor/actor.h"
 #include "common/security/security.h"
+#include "server/runtime/health.h"
 #include "server/workflows/base/context.h"
 
 namespace metalog {
@@ -23,7 +24,7 @@ class DispatcherThread {
 
   // Any thread may call these. They block for a second at most.
   virtual void hand_over() = 0;
-  virtual std::vector<Metric> metrics() = 0;
+  virtual void add_metrics(NodeHealth& health) = 0;
 };
 
 }  // namespace metalog

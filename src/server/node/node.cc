@@ -279,7 +279,7 @@ class Node {
 
   NodeHealth health() const {
     NodeHealth health = server_->health();
-    if (dispatcher_) health.dispatcher = dispatcher_->metrics();
+    if (dispatcher_) dispatcher_->add_metrics(health);
     if (security_) {
       health.process.push_back({"metalog_secrets_fingerprint",
                                 "Names the secrets that the node has taken up.", Metric::Kind::kGauge,

@@ -6,7 +6,7 @@ import { MetalogError } from "../errors.js";
 import { summaryOf } from "./causes.js";
 import { Suspect } from "./dispatch.js";
 import { FORMAT_7, GAVE_UP } from "./entries.js";
-import { GaveUp, HistoryMismatch, Undecided } from "./errors.js";
+import { GaveUp, HistoryMismatch, Replayed, Undecided } from "./errors.js";
 import type { Recorder } from "./recorder.js";
 import type { Replay } from "./replay.js";
 
@@ -16,6 +16,7 @@ const MAX_FAILURE_CHARACTERS = 1000;
 export async function giveUp(recorder: Recorder, replay: Replay, failure: unknown): Promise<never> {
   const { history } = recorder;
   replay.checkInferredPath();
+  if (recorder.isDry && !history.get(GAVE_UP)) throw failure;
   if (history.hasEnded || replay.isPastFunction || !endsByCancel(replay, failure)) throw failure;
   if (!history.get(GAVE_UP)) {
     const cause = summaryOf(failure).slice(0, MAX_FAILURE_CHARACTERS);
@@ -37,7 +38,12 @@ export async function giveUp(recorder: Recorder, replay: Replay, failure: unknow
 
 export function endsByCancel(replay: Replay, failure: unknown): boolean {
   if (failure instanceof GaveUp) return true;
-  if (!replay.mayGiveUp(failure) || failure instanceof HistoryMismatch || failure instanceof Suspect)
+  if (
+    !replay.mayGiveUp(failure) ||
+    failure instanceof HistoryMismatch ||
+    failure instanceof Suspect ||
+    failure instanceof Replayed
+  )
     return false;
   if (failure instanceof MetalogError && failure.code !== "too_large" && failure.code !== "invalid")
     return false;

@@ -65,6 +65,7 @@ struct Call {
   uint64_t admitted = 0;     // under the limit that the suspension with this number names.
   bool asks_for_report = true;
   std::string next_version;  // For its checkpoint, if a new workflow would get another than the function's.
+  std::string traceparent;
 };
 
 class Caller {

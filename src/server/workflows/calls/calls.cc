@@ -396,6 +396,7 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
   if (is_slow(queued.queue) && !permit && workflow.phase != Phase::kRunning && limits_.is_limited(waiter))
     return ask_for_permit(route.lane, queued);
   const uint64_t number = first_number_ + ++calls_;
+  ++route.calls;
   table.set_activity(queued.handle, Activity::kCalled);
   workflow.call = static_cast<uint16_t>(number);
   workflow.queue = Queue::kWoken;
@@ -418,7 +419,8 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
                      .is_in_group = queued.queue == Queue::kSpareSuspects,
                      .places = places,
                      .admitted = admitted,
-                     .asks_for_report = asks_for_report}};
+                     .asks_for_report = asks_for_report,
+                     .traceparent = std::string(table.traceparent(queued.handle))}};
   CHECK(address(open.call, route.name));
   open.call.id = {};
   if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
@@ -464,6 +466,22 @@ void Calls::describe(Health& health) const {
                  scheduler_.starts());
   health.gauge("dispatcher_limited_workflows", "Workflows that wait for a step's limit.", limits_.waiting());
   health.gauge("dispatcher_backlog", "Workflows that wait for their function to have room.", queued);
+}
+
+std::vector<FunctionMetrics> Calls::describe_functions() const {
+  std::vector<FunctionMetrics> functions;
+  for (const auto& [name, route] : routes_) {
+    Health health;
+    health.counter("metalog_function_calls_total", "Calls of a function.", route.calls);
+    health.counter("metalog_function_failed_calls_total", "Those that failed or timed out.", route.failures);
+    health.counter("metalog_function_refused_calls_total", "Those that a platform or a gateway refused.",
+                   route.refusals);
+    health.gauge("metalog_function_calls_in_flight", "Those that await their answer.", route.open.size());
+    health.gauge("metalog_function_backlog", "Workflows that wait for it to have room.",
+                 route.lane.backlog());
+    functions.push_back({route.function->prefix, route.function->version, std::move(health.metrics)});
+  }
+  return functions;
 }
 
 }  // namespace metalog::dispatcher

@@ -15,6 +15,12 @@
 
 namespace metalog::dispatcher {
 
+struct FunctionMetrics {
+  std::string prefix;
+  std::string version;
+  std::vector<Metric> metrics;
+};
+
 class Calls {
  public:
   Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach, Errands& errands,
@@ -42,6 +48,7 @@ class Calls {
   const Scheduler& scheduler() const { return scheduler_; }
   bool is_busy() const { return limits_.waiting() > 0 || scheduler_.is_busy(); }
   void describe(Health& health) const;
+  std::vector<FunctionMetrics> describe_functions() const;
 
  private:
   // What a call was for. It outlasts any change of the tables.
@@ -77,6 +84,9 @@ class Calls {
     LateStarts late_starts;
     Time quiet_until{};
     Time repeats_at{};  // The calls that were repeated for other code have used up the time until then.
+    uint64_t calls = 0;
+    uint64_t failures = 0;
+    uint64_t refusals = 0;
     bool is_in_force = false;
     bool has_old_handler = false;  // Its last success had no mark, so its errors may lack one too.
   };

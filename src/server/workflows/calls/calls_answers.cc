@@ -165,6 +165,7 @@ void Calls::on_failure(Route& route, uint64_t number, const Open& open, const An
     context_.after(began + kLeastFailureTime - context_.now(), [&lane, queue] { lane.release(queue); });
   };
   ++(is_recorded ? failures_ : refusals_);
+  ++(is_recorded ? route.failures : route.refusals);
   const std::optional<uint16_t> attempt = count_failure(open.target, answer, is_recorded);
   if (!attempt) return done();
   if (!open.runner) return record_failure(context_, open.target.id, answer, *attempt, done);
@@ -196,6 +197,7 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
            open.queue != queue_of_suspect(answer);
   }
   ++refusals_;
+  ++route.refusals;
   if (workflow == nullptr || workflow->refusals == kMostExcusedRefusals) return false;
   // `show` must give the reason for an outage or a long pause.
   if (throttle.is_down() || answer.retry_after >= kReportPeriod) return false;
@@ -258,6 +260,7 @@ void Calls::check_history(const Target& target, Answer::Kind answer) {
                      ? "the function can't find the workflow's history: does its client use this cluster?"
                      : "the function answered with success, but neither suspended nor ended the workflow"};
     ++failures_;
+    if (Route* route = route_for(partition.table(), *handle)) ++route->failures;
     if (const auto attempt = count_failure(target, failure, true))
       record_failure(context_, target.id, failure, *attempt, [] {});
   });

@@ -30,6 +30,7 @@ class Dispatcher final : Partition::Listener {
   // The node has been told to stop. True once the others have been told to take over.
   bool hand_over();
   void describe(Health& health) const;
+  std::vector<FunctionMetrics> describe_functions() const { return calls_.describe_functions(); }
 
  private:
   void ask_for_version();

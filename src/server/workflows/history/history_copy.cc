@@ -229,7 +229,7 @@ class Copier {
     std::string listed;
     for (const auto& [step_id, key] : keys)
       listed += text(listed.empty() ? "" : ",", json::quoted(step_id), ':', json::quoted(key));
-    constexpr std::array<Bytes, 5> kInherited{"value", "name", "key", "fair_key", "labels"};
+    constexpr std::array<Bytes, 6> kInherited{"value", "name", "key", "fair_key", "labels", "traceparent"};
     const auto is_inherited = [&](Bytes name) { return std::ranges::count(kInherited, name) > 0; };
     return text('{', kStartFormatField, members_of(start_, is_inherited), field("version", traits_.version),
                 R"(,"keys":{)", listed, '}',

@@ -196,6 +196,10 @@ void Summarizer::take_note(const client::Record& note) {
   summary_.until_ms = suspension.until_ms;
   summary_.limit = suspension.limit;
   const auto content = json::View::of(note.data);
+  if (const json::View failure = content["failure"]; failure.is_object()) {
+    summary_.failure = FailedCall::parse(failure.spelling());
+    summary_.failed_at_ms = note.time_ms;
+  }
   summary_.events = texts_of(content["events"], kMostEvents);
   summary_.children = texts_of(content["children"], Summary::kMostListed);
 }

@@ -50,9 +50,10 @@ std::string full_fields(const Summary& summary) {
     return text(R"({"id":)", json::quoted(signal.id), R"(,"event":)", json::quoted(signal.event), '}');
   };
   return text(row_fields(summary), R"(,"input":)", value_or_null(summary.input), R"(,"result":)",
-              value_or_null(summary.result), R"(,"cancelled":)", std::boolalpha, summary.was_cancelled,
-              R"(,"stop_steps":)", summary.stops_steps, R"(,"signals_closed":)", summary.has_closed_signals,
-              R"(,"last_error":)", summary.failure ? summary.failure->data() : "null", R"(,"steps":)",
+              value_or_null(summary.result), R"(,"traceparent":)", text_or_null(summary.traits.traceparent),
+              R"(,"cancelled":)", std::boolalpha, summary.was_cancelled, R"(,"stop_steps":)",
+              summary.stops_steps, R"(,"signals_closed":)", summary.has_closed_signals, R"(,"last_error":)",
+              summary.failure ? summary.failure->data() : "null", R"(,"steps":)",
               list_of(summary.steps, json::quoted), R"(,"pending_steps":)",
               list_of(summary.pending_steps, json::quoted), R"(,"steps_after_cancel":)",
               list_of(summary.plain_steps_after_cancel, json::quoted), R"(,"untaken_count":)",

@@ -55,6 +55,7 @@ void Table::erase(Handle handle) {
   set_activity(handle, Activity::kIdle);
   set_parents(handle, {});
   set_version(handle, {});
+  traceparents_.erase(handle);
   fair_keys_.erase(handle);
   labels_.erase(handle);
   limit_waits_.erase(handle);
@@ -110,6 +111,17 @@ void Table::set_version(Handle handle, Bytes version) {
     versions_.erase(old);
   }
   if (!version.empty()) ++(versions_[handle] = version_uses_.emplace(version, 0).first)->second;
+}
+
+Bytes Table::traceparent(Handle handle) const {
+  const auto found = traceparents_.find(handle);
+  return found == traceparents_.end() ? Bytes() : Bytes(found->second.data(), kTraceparentBytes);
+}
+
+void Table::set_traceparent(Handle handle, Bytes value) {
+  if (value.empty()) return void(traceparents_.erase(handle));
+  CHECK(value.size() == kTraceparentBytes);
+  value.copy(traceparents_[handle].data(), kTraceparentBytes);
 }
 
 const LimitWait* Table::limit_wait(Handle handle) const {
@@ -199,6 +211,7 @@ size_t Table::memory_bytes() const {
          labels_.bucket_count() * sizeof(decltype(labels_)::value_type) +
          limit_waits_.bucket_count() * sizeof(decltype(limit_waits_)::value_type) +
          versions_.bucket_count() * sizeof(decltype(versions_)::value_type) +
+         traceparents_.bucket_count() * sizeof(decltype(traceparents_)::value_type) +
          by_key_.bucket_count() * (sizeof(Handle) + 1) + timers_.capacity() * sizeof(Handle);
 }
 

@@ -137,6 +137,9 @@ class Table {
   // Empty if it has none yet.
   Bytes version(Handle handle) const;
   void set_version(Handle handle, Bytes version);
+  // Empty if it has none. It takes only a sound one.
+  Bytes traceparent(Handle handle) const;
+  void set_traceparent(Handle handle, Bytes value);
   // Null if it has none, or if the handle names no workflow.
   const LimitWait* limit_wait(Handle handle) const;
   bool has_limit_waits() const { return !limit_waits_.empty(); }
@@ -170,6 +173,7 @@ class Table {
   size_t memory_bytes() const;
 
  private:
+  static constexpr size_t kTraceparentBytes = 55;
   static constexpr Handle kChunkRows = 64;
   static constexpr Handle kNoHandle = UINT32_MAX;
 
@@ -211,6 +215,7 @@ class Table {
   using VersionUses = std::map<std::string, size_t, std::less<>>;
   VersionUses version_uses_;
   boost::unordered_flat_map<Handle, VersionUses::iterator> versions_;
+  boost::unordered_flat_map<Handle, std::array<char, kTraceparentBytes>> traceparents_;
   std::array<size_t, kPhases> counts_{};
   size_t active_ = 0;
   size_t allocated_bytes_ = 0;

@@ -30,10 +30,20 @@ std::string version_in(const json::View& value) {
   return version.empty() || broken_version(version) ? "" : version;
 }
 
+bool is_traceparent(Bytes value) {
+  constexpr Bytes kBlank = "00-00000000000000000000000000000000-0000000000000000-00";
+  const auto fits = [](char given, char blank) {
+    return blank == '-' ? given == '-' : (given >= '0' && given <= '9') || (given >= 'a' && given <= 'f');
+  };
+  return std::ranges::equal(value, kBlank, fits) && value.starts_with("00") &&
+         value.substr(3, 32) != kBlank.substr(3, 32) && value.substr(36, 16) != kBlank.substr(36, 16);
+}
+
 Traits Traits::parse(Bytes data) {
   Traits traits;
   json::View::of(data).for_each_member([&](const json::View& field, const json::View& content) {
     if (field.spelling() == R"("fair_key")") std::ignore = traits.set_fair_key(content.text());
+    if (field.spelling() == R"("traceparent")") std::ignore = traits.set_traceparent(content.text());
     if (field.spelling() == R"("version")") traits.version = version_in(content);
     if (field.spelling() != R"("labels")") return;
     content.for_each_member([&](const json::View& name, const json::View& value) {
@@ -60,15 +70,24 @@ std::optional<std::string> Traits::set_fair_key(Bytes key) {
   return std::nullopt;
 }
 
+std::optional<std::string> Traits::set_traceparent(Bytes value) {
+  if (!value.empty() && !is_traceparent(value))
+    return "a traceparent is 00-TRACE-SPAN-FLAGS, as in W3C's header";
+  traceparent = value;
+  return std::nullopt;
+}
+
 std::string Traits::fields() const {
   return (fair_key.empty() ? "" : R"(,"fair_key":)" + json::quoted(fair_key)) +
          (labels.empty() ? "" : R"(,"labels":)" + json_of(labels)) +
-         (version.empty() ? "" : R"(,"version":)" + json::quoted(version));
+         (version.empty() ? "" : R"(,"version":)" + json::quoted(version)) +
+         (traceparent.empty() ? "" : R"(,"traceparent":)" + json::quoted(traceparent));
 }
 
 void Traits::store(Table& table, Table::Handle handle) const {
   table.set_fair_key(handle, fair_key.empty() ? 0 : nonzero_hash(table.hasher(), fair_key));
   table.set_version(handle, version);
+  table.set_traceparent(handle, traceparent);
   table.set_labels(handle, hashes_of(labels, table.hasher()));
 }
 

@@ -1,6 +1,6 @@
-// What a workflow is given at its start, beside its input: a key by which it takes turns with others, and
-// labels by which it is found. Its start note, its input and its checkpoints all have them. A checkpoint, and
-// a restart's copy, may also have a version.
+// What a workflow is given at its start, beside its input: a key by which it takes turns with others,
+// labels by which it is found, and the trace that its calls belong to. Its start note, its input and its
+// checkpoints all have them. A checkpoint, and a restart's copy, may also have a version.
 #pragma once
 
 #include <map>
@@ -20,13 +20,17 @@ std::optional<std::string> broken_version(Bytes version);
 // Empty unless it is a sound name.
 std::string version_in(const json::View& value);
 
+// The 55 characters of W3C's header, in its version 00.
+bool is_traceparent(Bytes value);
+
 struct Traits {
   // From a record's data. It ignores what is past the limits.
   static Traits parse(Bytes data);
 
-  // Takes NAME=VALUE. These two say what is wrong, if anything is.
+  // Takes NAME=VALUE. These say what is wrong, if anything is.
   [[nodiscard]] std::optional<std::string> add_label(Bytes assignment);
   [[nodiscard]] std::optional<std::string> set_fair_key(Bytes key);
+  [[nodiscard]] std::optional<std::string> set_traceparent(Bytes value);
 
   // Further members of a JSON object.
   std::string fields() const;
@@ -35,6 +39,7 @@ struct Traits {
   std::string fair_key;
   Labels labels;
   std::string version;
+  std::string traceparent;
 };
 
 std::string json_of(const Labels& labels);

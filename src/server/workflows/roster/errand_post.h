@@ -28,6 +28,12 @@ struct ErrandOrder {
   uint64_t admitted = 0;
 };
 
+// From cluster version 3 on.
+struct TracedErrandOrder {
+  ErrandOrder order;
+  std::string traceparent;
+};
+
 // An Answer without the workflow's data, since no erasure reaches a letter.
 struct ErrandAnswer {
   Answer::Kind kind{};
@@ -52,7 +58,8 @@ struct ErrandFailure {
   uint16_t attempt = 0;
 };
 
-using ErrandNews = std::variant<ErrandOrder, ErrandAnswer, ErrandCancellation, ErrandFailure, ErrandReport>;
+using ErrandNews = std::variant<ErrandOrder, ErrandAnswer, ErrandCancellation, ErrandFailure, ErrandReport,
+                                TracedErrandOrder>;
 
 struct ErrandLetter {
   uint64_t boot = 0;  // Its receiver's.

@@ -13,8 +13,9 @@ constexpr Duration kOrdersLife = 2s;
 }  // namespace
 
 void ErrandRunner::on_letter(const ErrandLetter& letter, uint64_t time_ms) {
-  if (const auto* order = std::get_if<ErrandOrder>(&letter.news)) {
-    ordered_[letter.call] = {*order, time_ms};
+  const auto* traced = std::get_if<TracedErrandOrder>(&letter.news);
+  if (const auto* order = traced != nullptr ? &traced->order : std::get_if<ErrandOrder>(&letter.news)) {
+    ordered_[letter.call] = {*order, time_ms, traced != nullptr ? traced->traceparent : ""};
     context_.registry_needed = std::max(context_.registry_needed, order->registry_needed);
   }
   if (std::holds_alternative<ErrandCancellation>(letter.news)) give_up(letter.call);
@@ -36,6 +37,7 @@ void ErrandRunner::start_ordered() {
     }
     Call call{number,         nullptr,           order.id,     order.attempt, order.time_ms,
               order.is_alone, order.is_in_group, order.places, order.admitted};
+    call.traceparent = each.second.traceparent;
     if (!address_(call, order.prefix)) {
       answer(number, order,
              {.error = text(order.sender.name, " can't connect to the function, and ", context_.options.name,

@@ -24,6 +24,7 @@ class ErrandRunner {
   struct Ordered {
     ErrandOrder order;
     uint64_t time_ms = 0;
+    std::string traceparent;
   };
 
   struct Failed {

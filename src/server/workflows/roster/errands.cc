@@ -25,10 +25,18 @@ std::optional<Correspondent> Errands::runner_for(const std::string& prefix, uint
 void Errands::call(const Correspondent& runner, const Call& call, Done done) {
   open_[call.number] = std::move(done);
   post_.listen(roster_->position());
-  post_.send(runner, call.number,
-             ErrandOrder{Correspondent{context_.options.name, context_.boot}, context_.registry_needed,
-                         call.function->name(), std::string(call.id), call.attempt, call.time_ms,
-                         call.is_alone, call.is_in_group, call.places, call.admitted});
+  const ErrandOrder order{Correspondent{context_.options.name, context_.boot},
+                          context_.registry_needed,
+                          call.function->name(),
+                          std::string(call.id),
+                          call.attempt,
+                          call.time_ms,
+                          call.is_alone,
+                          call.is_in_group,
+                          call.places,
+                          call.admitted};
+  const bool is_traced = !call.traceparent.empty() && context_.version >= kThirdClusterVersion;
+  post_.send(runner, call.number, is_traced ? ErrandNews(TracedErrandOrder{order, call.traceparent}) : order);
 }
 
 void Errands::cancel(const Correspondent& runner, uint64_t number) {

@@ -53,6 +53,7 @@ struct RowTraits {
 
 struct RowOrigin {
   ShortBytes version;
+  ShortBytes traceparent;
 };
 
 template <class Start, class End>
@@ -162,7 +163,9 @@ bool load_piece(Table& table, Bytes piece, Departures* departures) {
     if (header.start.version < kVersionWithDepartures) continue;
     RowOrigin origin;
     if (!take(piece, origin) || (!origin.version.empty() && broken_version(origin.version))) return false;
+    if (!origin.traceparent.empty() && !is_traceparent(origin.traceparent)) return false;
     table.set_version(handle, origin.version);
+    table.set_traceparent(handle, origin.traceparent);
   }
   return true;
 }
@@ -211,7 +214,8 @@ bool TableSaver::add_rows(Buffer& piece, size_t full_bytes) {
                        workflow.failures, table_.wall_timer(*next)},
                       {static_cast<uint16_t>(started >> 32), table_.parents(*next)}});
     encode_traits(piece, table_, *next);
-    if (context_.version >= kThirdClusterVersion) encode(piece, RowOrigin{table_.version(*next)});
+    if (context_.version >= kThirdClusterVersion)
+      encode(piece, RowOrigin{table_.version(*next), table_.traceparent(*next)});
   }
   cursor_ = next.value_or(0);
   return !next;

@@ -49,8 +49,7 @@ class Start(Step):
         self._child = child
         self._awaited = awaited
         fields = recorder.restore_marks()
-        if "fair_key" in history.start:
-            fields["fair_key"] = history.start["fair_key"]
+        fields |= {it: history.start[it] for it in ("fair_key", "traceparent") if it in history.start}
         key = history.step_key(self.id) if has_own_key(history.start) else history.start.get("key")
         self._input = decode(encode(input_of(input, key) | fields))  # The workflow may yet change its own.
         self._began_after = 0

@@ -48,6 +48,10 @@ class Claims:
     def were_made(self) -> bool:
         return any(it.run for it in self._all())
 
+    def have_failed_before(self) -> bool:
+        """In another run."""
+        return any(it.run and it.run != self.run and not self._is_open(it) for it in self._all())
+
     def may_lack_a_call(self) -> bool:
         return self.may_be_incomplete or self._recorder.was_restored()
 

@@ -67,13 +67,17 @@ def start(
     key: str | None = None,
     fair_key: str | None = None,
     labels: Mapping[str, str] | None = None,
+    traceparent: str | None = None,
 ) -> bool:
     """Has the cluster run the workflow `id`, by calling its prefix's function. False if it had begun.
 
     Its steps' keys depend on `key`, which tells it from a forgotten workflow that had the same ID. Workflows
-    with different `fair_key`s take turns for calls, and `list` finds it by its `labels`.
+    with different `fair_key`s take turns for calls, and `list` finds it by its `labels`. Each of its
+    calls, and of its children's, has the header `traceparent`.
     """
-    return complete(_start(BlockingIo(client), id, input_of(input, key) | traits_of(fair_key, labels)))
+    return complete(
+        _start(BlockingIo(client), id, input_of(input, key) | traits_of(fair_key, labels, traceparent))
+    )
 
 
 @copies_arguments
@@ -85,8 +89,9 @@ async def start_async(
     key: str | None = None,
     fair_key: str | None = None,
     labels: Mapping[str, str] | None = None,
+    traceparent: str | None = None,
 ) -> bool:
-    return await _start(AsyncIo(client), id, input_of(input, key) | traits_of(fair_key, labels))
+    return await _start(AsyncIo(client), id, input_of(input, key) | traits_of(fair_key, labels, traceparent))
 
 
 def signal(client: Client, workflow: str, event: str, value: Any = None, *, id: str | None = None) -> bool:

@@ -10,7 +10,7 @@ from ..errors import MetalogError
 from ._causes import summary_of
 from ._dispatch import Suspect
 from ._entries import FORMAT_7, GAVE_UP
-from ._errors import GaveUp, HistoryMismatch, Undecided, value_of
+from ._errors import GaveUp, HistoryMismatch, Replayed, Undecided, value_of
 from ._recorder import Recorder
 from ._replay import Replay
 
@@ -21,7 +21,8 @@ async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Rep
     """Call it with what has ended a run. Gives the replay for `raise_result`, or else raises."""
     history = recorder.history
     replay.check_inferred_path()
-    if history.has_ended or not _ends_by_cancel(replay, failure):
+    is_only_checked = recorder.is_dry and (isinstance(failure, Replayed) or not history.get(GAVE_UP))
+    if history.has_ended or is_only_checked or not _ends_by_cancel(replay, failure):
         raise failure
     if replay.follows_giving_up:
         return replay.after_giving_up()

@@ -218,7 +218,7 @@ async def move_all_async(
 
 
 def move(client: Client, workflow: str, to: str) -> bool:
-    """Has the version `to` of its function serve it. False if it has that one, or isn't the cluster's to run."""
+    """Has the version `to` serve it. False if it has that one, or isn't the cluster's to run."""
     return complete(_move(BlockingIo(client), workflow, to))
 
 
