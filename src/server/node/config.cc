@@ -95,8 +95,10 @@ std::string flaw_of_aliases(Bytes aliases) {
   return "";
 }
 
-constexpr TextSetting text_setting(Bytes key, auto field, std::string (*flaw_of)(Bytes)) {
-  return {key, field, field, flaw_of};
+template <class Field>
+constexpr TextSetting text_setting(Bytes key, Field /*field*/, std::string (*flaw_of)(Bytes)) {
+  return {key, [](const Config& config) -> const std::string& { return Field()(config); },
+          [](Config& config) -> std::string& { return Field()(config); }, flaw_of};
 }
 
 const std::array kTextSettings{
