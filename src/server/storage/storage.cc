@@ -675,9 +675,10 @@ class Storage final : public Actor, private Feed::Listener {
             : std::nullopt;
     // Until then the count hasn't been compared with the metalog's.
     report_.purged = all && registered_ ? std::optional(context_.purged) : std::nullopt;
+    // A new boot's comes before the report that makes it a candidate.
+    if (registered_) warmth_gauge_.tell(way);
     feed_.send_report(report_, way, all);
     if (all && registered_) room_gauge_.tell(way);
-    if (all && registered_) warmth_gauge_.tell(way);
     if (all) answer_forgetting(way);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }

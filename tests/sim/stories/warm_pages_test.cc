@@ -144,6 +144,21 @@ TEST_F(WarmPages, AColdPrimaryLeavesAWarmFollowersPagesAlone) {
   EXPECT_LE(reads_for_a_resume(), kMostReads);
 }
 
+TEST_F(WarmPages, AfterARestartOfAllTheColdNodeDoesNotGetTheShard) {
+  const Node& cold = follower(false);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->power_loss();
+  cluster.run_for(500ms);
+  cold.boot();
+  cluster.run_for(1s);
+  EXPECT_NE(&cluster.primary(0), &cold);
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  const Epoch epoch = shard(0).epoch;
+  cluster.settle();
+  EXPECT_EQ(shard(0).epoch, epoch + 1);
+  EXPECT_NE(&cluster.primary(0), &cold);
+  EXPECT_LE(reads_for_a_resume(), kMostReads);
+}
+
 TEST_F(WarmPages, TheyMoveWithTheShard) {
   const std::vector<Node*> old = cluster.nodes(Role::kStorage);
   for (size_t i = 0; i < old.size(); ++i)

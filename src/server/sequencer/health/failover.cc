@@ -22,6 +22,7 @@ constexpr size_t kMostSpreadMoves = 8;
 constexpr Duration kSteady = 2s;
 constexpr Duration kMaxProbation = 64s;
 constexpr Duration kMemoryOfMisses = 60s;
+constexpr Duration kWaitForWarm = 40ms;
 // A shard that is only paused for a moment keeps its pending entries.
 constexpr Duration kLongestWithoutQuorum = 3s;
 
@@ -281,8 +282,25 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
     std::erase_if(others, [&](Address other) { return !may_take_over(shard, other) || on_probation(other); });
   }
   const std::optional<entry::Boot> other = choose(shard, others);
-  // One that has just restarted has cold caches, so it is the last resort.
-  return other || fault != Fault::kRestarted ? other : choose(shard, {&state.primary, 1});
+  const std::optional<entry::Boot> same =
+      fault == Fault::kRestarted ? choose(shard, {&state.primary, 1}) : std::nullopt;
+  // One that has just restarted has cold caches, so it is the last resort, unless only it has the pages.
+  if (!other || (same && !unfit(shard, state.primary) && progress_.is_cold(shard, other->address) &&
+                 !progress_.is_cold(shard, state.primary)))
+    return same;
+  return awaits_warm_replica(shard, other->address) ? std::nullopt : other;
+}
+
+// When all nodes restart, the first that is up would get every shard, whether or not it has the pages. It
+// could order nothing yet, so that wait costs nothing. And a successor often lacks the last cut for a moment.
+bool Failover::awaits_warm_replica(ShardId shard, Address candidate) {
+  Watch& watch = watches_[shard];
+  const Time now = clock_.now();
+  if (!progress_.heard(tip_.shard(shard).primary) && !progress_.has_quorum(shard, &Grade::is_live))
+    return now - std::max(watch.since, watch.quorate_at) < kLongestWithoutQuorum;
+  if (!progress_.is_cold(shard, candidate)) return false;
+  if (now - watch.cold_at > kSteady) watch.cold_at = now;
+  return now - watch.cold_at < (is_steady(candidate) ? kWaitForWarm : kFirstPrimaryWait);
 }
 
 std::optional<entry::Boot> Failover::first_primary(ShardId shard) const {
@@ -311,6 +329,19 @@ std::optional<entry::Boot> Failover::choose(ShardId shard, std::span<const Addre
   return best;
 }
 
+// Each moment under a cold primary is one of slow reads, so this waits neither until the other is steady, nor
+// for the end of an earlier boot's probation.
+std::optional<entry::Boot> Failover::warmer_primary(ShardId shard) const {
+  const ShardState& state = tip_.shard(shard);
+  if (!progress_.is_cold(shard, state.primary) || watches_[shard].heavy) return std::nullopt;
+  std::vector<Address> warm = state.replicas;
+  std::erase_if(warm, [&](Address replica) {
+    return !may_take_over(shard, replica) ||
+           (on_probation(replica) && probations_.at(replica).boot == tip_.boot_of(replica));
+  });
+  return choose(shard, warm);
+}
+
 // Each move evens out two loops, or leaves the loops as even and evens out two nodes, or goes from a cold
 // replica to a warm one. None goes to a cold one, so the moves end.
 void Failover::spread(entry::ShardChanges& entry) {
@@ -319,14 +350,17 @@ void Failover::spread(entry::ShardChanges& entry) {
   for (ShardId id = 0; id < tip_.shard_count() && entry.changes.size() < most; ++id) {
     const ShardState& state = tip_.shard(id);
     const Load from = load_of(state.primary);
+    if (const auto warm = warmer_primary(id)) {
+      move_primary(id, *warm, entry);
+      continue;
+    }
     if (state.primary == Address{} || now - watches_[id].since < kSteady || watches_[id].heavy) continue;
     std::vector<Address> lighter = state.replicas;
     std::erase_if(lighter, [&](Address replica) {
       const Load to = load_of(replica);
       const int weight = weight_of(id);
       const bool evens = std::pair(to.loop + weight, to.node + weight) < std::pair(from.loop, from.node);
-      const bool gains = evens || progress_.is_cold(id, state.primary);
-      return !gains || !may_take_over(id, replica) || on_probation(replica) || !is_steady(replica);
+      return !evens || !may_take_over(id, replica) || on_probation(replica) || !is_steady(replica);
     });
     if (const auto primary = choose(id, lighter)) move_primary(id, *primary, entry);
   }
@@ -374,6 +408,7 @@ void Failover::blame(ShardId shard, Fault fault) {
     probation.length = relapse ? std::min(2 * probation.length, kMaxProbation) : kSteady;
   }
   probation.until = now + probation.length;
+  probation.boot = tip_.shard(shard).primary_boot;
 }
 
 // Full disks keep records from getting f+1 copies. A full primary is then the right one: it refuses them, so

@@ -31,14 +31,16 @@ class Failover {
     Offset owed;     // What was ordered
     Time owed_at{};  // when the primary's disk had last caught up with the `owed` before.
     int doublings = 0;
-    Time quorate_at{};  // When a quorum was last heard and up to date.
-    Epoch hopeless;     // The last that began for want of those.
+    Time quorate_at{};           // When a quorum was last heard and up to date.
+    Time cold_at = Time{} - 1h;  // When it last began to wait for a replica that has its pages.
+    Epoch hopeless;              // The last that began for want of those.
     // The primary took over from a slow one, and has not kept up since. So the cause is the shard's load.
     bool heavy = false;
   };
   struct Probation {
     Time until{};
     Duration length{};
+    BootId boot{};
   };
   // The weights of the shards that a loop, and its node, are the primary of.
   struct Load {
@@ -67,7 +69,9 @@ class Failover {
   bool stalled(ShardId shard, Duration timeout) const;
   std::optional<entry::Boot> remedy(ShardId shard, Fault fault);
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);
+  bool awaits_warm_replica(ShardId shard, Address candidate);
   std::optional<entry::Boot> first_primary(ShardId shard) const;
+  std::optional<entry::Boot> warmer_primary(ShardId shard) const;
   void spread(entry::ShardChanges& entry);
   void move_primary(ShardId shard, const entry::Boot& primary, entry::ShardChanges& entry);
   const char* reason(ShardId shard, Fault fault) const;

@@ -100,19 +100,20 @@ void Progress::on_warmth(wire::Warmth warmth) {
 wire::ShardPages Progress::pages(ShardId shard, Address replica) const {
   const std::vector<wire::ShardPages>& all = loop(replica).pages;
   const auto found = std::ranges::find(all, shard, &wire::ShardPages::shard);
-  return found == all.end() || !live(replica) ? wire::ShardPages() : *found;
+  return found == all.end() ? wire::ShardPages() : *found;
 }
 
 bool Progress::is_cold(ShardId shard, Address replica) const {
   const uint64_t enough = std::max(2 * pages(shard, replica).count, kFewPages);
-  return std::ranges::any_of(tip_.shard(shard).replicas,
-                             [&](Address other) { return pages(shard, other).count > enough; });
+  return std::ranges::any_of(tip_.shard(shard).replicas, [&](Address other) {
+    return pages(shard, other).count > enough && live(other);
+  });
 }
 
 bool Progress::is_handing_pages_on(ShardId shard, Address replica) const {
   bool is_copied = false;
   for (const Address other : tip_.shard(shard).replicas) {
-    if (other == replica) continue;
+    if (other == replica || !live(other)) continue;
     if (!is_cold(shard, other)) return false;
     is_copied |= pages(shard, other).is_copying;
   }

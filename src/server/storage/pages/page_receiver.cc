@@ -117,7 +117,9 @@ void PageReceiver::compare_files() {
     const auto found = std::ranges::find(own, file.id, &PageFile::id);
     Lack lack{file, file.size_bytes};
     lack.own.size_bytes = found == own.end() ? 0 : found->size_bytes;
-    if (lack.own.size_bytes < lack.end) lacks_.push_back(lack);
+    // It would only be the first to go again.
+    const bool is_evicted = store.is_short_of_room() && !own.empty() && file.number < own.front().number;
+    if (lack.own.size_bytes < lack.end && !is_evicted) lacks_.push_back(lack);
   }
 }
 

@@ -12,7 +12,7 @@ class WarmthGauge {
   WarmthGauge(Context& context, std::function<bool(ShardId)> is_copying)
       : context_(context), is_copying_(std::move(is_copying)) {}
 
-  // Call it with each heartbeat. It sends only now and then.
+  // Call it with each report. It sends only now and then.
   void tell(Address way) {
     Env& env = context_.env;
     const PageStore& store = context_.page_store;
