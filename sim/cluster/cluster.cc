@@ -94,7 +94,6 @@ ActorFactory SimCluster::factory(const Member& member) const {
         return make_storage(env, {.seeds = members,
                                   .log = options_.log,
                                   .index = options_.index,
-                                  .live_bytes = options_.live_bytes,
                                   .pages = options_.pages,
                                   .id_grace_records = options_.id_grace_records,
                                   .chosen_ids_age = options_.chosen_ids_age,

@@ -41,8 +41,8 @@ struct ClusterOptions {
   IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
   uint64_t id_grace_records = 1000;
   size_t turn_requests = StorageOptions().turn_requests;
-  size_t live_bytes = 0;  // So that stories about the disk reach it.
-  storage::PageOptions pages{.stripe_bytes = 32 * kKiB};
+  // No pages, so that stories about the disk reach the log.
+  storage::PageOptions pages{.memory_bytes = 0, .stripe_bytes = 32 * kKiB};
   size_t engine_memory_bytes = 16 * kMiB;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
   Tuning tuning;

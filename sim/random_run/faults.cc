@@ -42,7 +42,7 @@ Faults::Faults(SimCluster& cluster, uint64_t seed, bool beyond_f)
   while (mix_.empty()) {
     for (const auto& [fault, weight] : faults) mix_.maybe_add(random_, fault, weight);
   }
-  if (cluster.options().pages.enabled) {
+  if (cluster.options().pages.are_enabled()) {
     for (const Fault fault : {&Faults::garble_pages, &Faults::mix_up_pages, &Faults::lose_pages_on_the_way})
       mix_.maybe_add(random_, fault, 4);
   }

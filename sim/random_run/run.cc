@@ -44,9 +44,8 @@ void draw_any_shape(ClusterOptions& options) {
 // successor.
 void draw_pages(ClusterOptions& options) {
   Random random(hash64(encoded(options.seed)));
-  options.live_bytes = one_of<size_t>(random, {1, 4 * kKiB, 32 * kKiB});
   storage::PageOptions& pages = options.pages;
-  pages.enabled = true;
+  pages.memory_bytes = one_of<size_t>(random, {1, 4 * kKiB, 32 * kKiB});
   pages.head_bytes = one_of<size_t>(random, {100, 1000, 2300});
   pages.stripe_bytes = one_of<size_t>(random, {8, 32}) * kKiB;
   if (random.chance(0.15)) pages.most_bytes = any_scale(random, 32 * kKiB, 512 * kKiB);
@@ -93,7 +92,6 @@ ClusterOptions draw_cluster(Random& random) {
   options.index.table_postings = any_scale(random, 8, 1000);
   options.index.cache_bytes = one_of<size_t>(random, {16, 1024}) * kKiB;
   options.engine_memory_bytes = one_of<size_t>(random, {1, 16}) * kMiB;
-  options.live_bytes = options.seed / 4 % 2 * 32 * kKiB;
   if (options.seed / 4 % 4 != 0) draw_pages(options);
   options.id_grace_records = options.seed / 8 % 2 * 20;
   options.turn_requests = 1;

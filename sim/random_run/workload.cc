@@ -43,7 +43,7 @@ Workload::Workload(SimCluster& cluster, uint64_t seed)
     mix_.maybe_add(random_, &Workload::outlast_a_hold, 4);
     mix_.maybe_add(random_, &Workload::live_through_holds, 6);
   }
-  if (cluster.options().pages.enabled) mix_.add(&Workload::ship, one_of<uint64_t>(random_, {0, 3, 10}));
+  if (cluster.options().pages.are_enabled()) mix_.add(&Workload::ship, one_of<uint64_t>(random_, {0, 3, 10}));
   erases_ = seed % 3 == 0;
   if (erases_) mix_.add(&Workload::erase, 1 + seed / 3 % 5);
   if (random_.chance(0.05)) mix_.add(&Workload::append_large, 3);

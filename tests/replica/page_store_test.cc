@@ -123,7 +123,7 @@ class StoreRig {
 
   sim::World world;
   sim::Host& host;
-  PageOptions options{.enabled = true, .stripe_bytes = 32 * kKiB};
+  PageOptions options{.stripe_bytes = 32 * kKiB};
   std::unique_ptr<Log> log;
   std::optional<HeldDisk> held_disk;
   std::optional<PageStore> store;
@@ -183,7 +183,7 @@ TEST_F(APageStore, ForgetsThePagesOfAnotherHistory) {
 TEST_F(APageStore, LeavesNothingOnceItIsSwitchedOff) {
   write_many(10);
   checkpoint();
-  options.enabled = false;
+  options.memory_bytes = 0;
   restart();
   world.run_for(2s);
   EXPECT_FALSE(write(1));

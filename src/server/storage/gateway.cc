@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kMaxEngines = 1 << 16;
 constexpr size_t kMaxBacklogBytes = 6 * size_t{wire::kPageBytes};
-constexpr Duration kIdleAfter = 10s;
 
 }  // namespace
 
@@ -21,7 +20,6 @@ void Gateway::pass_append(Address from, const wire::ShardAppend& append) {
   env_.send(append.primary, append);
   env_.trace.request("door", append.route.engine, append.route.token, env_.now);
   ++passed_;
-  in_use_until_ = env_.now + kIdleAfter;
 }
 
 bool Gateway::serves_rack_of(Address asker) const {

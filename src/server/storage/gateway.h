@@ -29,15 +29,12 @@ class Gateway {
 
   // Whether it is a relay, or an engine that takes this loop for its own gateway.
   bool serves_rack_of(Address asker) const;
-  // While it is, fetches come to followers as much as to primaries.
-  bool in_use() const { return env_.now < in_use_until_; }
   uint64_t passed() const { return passed_; }
   uint64_t passed_answers() const { return passed_answers_; }
 
  private:
   Env& env_;
   boost::unordered_flat_map<Address, Address> relay_of_;  // Through which each engine last came.
-  Time in_use_until_{};
   uint64_t passed_ = 0;
   uint64_t passed_answers_ = 0;
 };

@@ -73,8 +73,7 @@ class Storage final : public Actor, private Feed::Listener {
                .is_near = std::bind_front(&Storage::is_gateway_of, this),
                .anchored = anchor.seen()},
               *this),
-        live_(env, *log_, options.log.recent_bytes, options.live_bytes),
-        page_memory_(options.live_bytes, options.log.recent_bytes),
+        page_memory_(options.pages.memory_bytes, options.log.recent_bytes),
         held_disk_(env, options.log.capacity_bytes),
         page_store_(env, options.pages, options.log.capacity_bytes, *log_, held_disk_,
                     [this](ShardId shard) {
@@ -85,7 +84,6 @@ class Storage final : public Actor, private Feed::Listener {
                  feed_,
                  *log_,
                  *index_,
-                 live_,
                  page_memory_,
                  held_disk_,
                  page_store_,
@@ -140,7 +138,6 @@ class Storage final : public Actor, private Feed::Listener {
     if (registered_) keeper_.follow(feed_.state());
     context_.next_turn = keeper_.poll();
     if (standstill_) return poll_while_stopped();
-    context_.followers_are_read = gateway_.in_use();
     if (registered_) {
       if (owner_.version() < feed_.state().version()) label_folder();
       if (owner_.version() >= kSecondClusterVersion) log_->keep_outline();
@@ -158,7 +155,6 @@ class Storage final : public Actor, private Feed::Listener {
         given_up_.remove();
       poll_replicas();
       if (held_disk_.has_orphans() && !withheld_) review_orphans();
-      live_.poll();
       if (!withheld_) purger_.poll(given_up_.any());
       // The first checkpoint removes the files of an index that couldn't be opened.
       if (!withheld_ || !index_->checkpoint_state().empty()) checkpointer_.poll();
@@ -233,7 +229,6 @@ class Storage final : public Actor, private Feed::Listener {
                  context_.disk_line.size());
     health.gauge("storage_queued_batches", "Batches whose links wait for their turn.",
                  context_.link_line.size());
-    live_.describe(health);
     page_memory_.describe(health);
     page_store_.describe(health);
     held_disk_.describe(health);
@@ -701,7 +696,6 @@ class Storage final : public Actor, private Feed::Listener {
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;
   Feed feed_;
-  LiveRecords live_;
   PageMemory page_memory_;
   HeldDisk held_disk_;
   PageStore page_store_;

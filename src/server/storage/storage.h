@@ -17,7 +17,6 @@ struct StorageOptions {
   std::vector<Member> seeds;
   LogOptions log;
   IndexOptions index;
-  size_t live_bytes = 128 * kMiB;  // For older records of tags that are still in use.
   storage::PageOptions pages{};
   // Held records are copied forward only once the log has grown by at least this much since their trim, or
   // has been idle briefly.

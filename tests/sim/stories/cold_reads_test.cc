@@ -69,9 +69,8 @@ INSTANTIATE_TEST_SUITE_P(WithAndWithoutGateways, ColdFlood, testing::Bool());
 class ColdLongTag : public Story {
  protected:
   ColdLongTag()
-      : Story({.shards = 1,
-               .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB, .cache_bytes = kMiB},
-               .live_bytes = 0}) {}
+      : Story({.shards = 1, .log = {.segment_bytes = kMiB, .recent_bytes = 64 * kKiB, .cache_bytes = kMiB}}) {
+  }
 };
 
 using ColdHerd = ColdLongTag;
@@ -165,77 +164,6 @@ TEST_F(ColdScan, FindsItsNextPagesLoadedAlready) {
     cluster.run_for(10ms);
   }
   EXPECT_LE(primary.metric("storage_held_fetches_total") - held_before, 3);
-}
-
-class LongWorkflows : public Story {
- protected:
-  static constexpr size_t kWorkflows = 10;
-
-  // The cache holds next to nothing.
-  LongWorkflows()
-      : Story({.shards = 1,
-               .log = {.segment_bytes = 64 * kKiB, .recent_bytes = 256 * kKiB, .cache_bytes = 16 * kKiB},
-               .live_bytes = 128 * kKiB}) {}
-
-  // Each running workflow takes a step, among other work.
-  void step(size_t first_running = 0) {
-    for (size_t i = first_running; i < kWorkflows; ++i)
-      seqs[i].push_back(append_many(text("flow", i), 1, 200)[0]);
-    append_many(text("short", ++rounds), 4, 2 * kKiB);
-  }
-
-  double disk_reads_to_replay(size_t workflow) {
-    const auto disk_reads = [&] { return cluster.primary(0).host().metric("log_disk_reads_total"); };
-    const double before = disk_reads();
-    EXPECT_EQ(engine(1).read(text("flow", workflow)).seqs(), seqs[workflow]);
-    return disk_reads() - before;
-  }
-
-  double copied_bytes() { return cluster.primary(0).host().metric("storage_live_copied_bytes_total"); }
-
-  std::array<std::vector<SeqNum>, kWorkflows> seqs;
-  size_t rounds = 0;
-};
-
-TEST_F(LongWorkflows, ReplayWithoutTheDiskWhileTheyRunAndThenMakeRoom) {
-  while (rounds < 30) {
-    step();
-    EXPECT_EQ(disk_reads_to_replay(0), 0);
-  }
-  for (size_t i = 0; i < kWorkflows; ++i) EXPECT_EQ(disk_reads_to_replay(i), 0);
-
-  // All but two end, and those two fill the ring.
-  while (rounds < 180) {
-    step(kWorkflows - 2);
-    EXPECT_EQ(disk_reads_to_replay(kWorkflows - 1 - rounds % 2), 0);
-  }
-  EXPECT_GT(disk_reads_to_replay(0), 0);
-}
-
-TEST_F(LongWorkflows, ResumeWithoutTheDiskAfterEachCrashButNotWithErasedData) {
-  while (rounds < 60) {
-    step();
-    disk_reads_to_replay(0);
-  }
-  const Node& node = cluster.primary(0);
-  for (int crashes = 0; crashes < 2; ++crashes) {
-    cluster.run_for(1s);
-    node.restart();
-    ASSERT_TRUE(cluster.settle());
-    make_primary(0, node);
-    EXPECT_LE(disk_reads_to_replay(1 + crashes), 2);
-  }
-  const wire::EraseCommand call{"flow3", cluster.state().tail()};
-  for (int seconds = 0; !engine(0).erase(call); cluster.run_for(1s)) ASSERT_LT(++seconds, 60);
-  EXPECT_EQ(engine(1).read("flow3").error, ErrorCode::kTrimmed);
-}
-
-TEST_F(LongWorkflows, CostNoCopyUntilOneReplaysAndThenOneTripToTheDisk) {
-  while (rounds < 30) step();
-  EXPECT_EQ(copied_bytes(), 0);
-  EXPECT_GT(disk_reads_to_replay(0), 0);
-  cluster.run_for(1s);
-  EXPECT_EQ(disk_reads_to_replay(0), 0);
 }
 
 }  // namespace

@@ -19,8 +19,7 @@ class TagPages : public Story {
                        .scrub_bytes_per_second = 0},
                .index = {.table_postings = 256, .cache_bytes = 16 * kKiB},
                .id_grace_records = 0,
-               .live_bytes = 4 * kKiB,
-               .pages = {.enabled = true, .stripe_bytes = 32 * kKiB}}) {}
+               .pages = {.memory_bytes = 4 * kKiB, .stripe_bytes = 32 * kKiB}}) {}
 
   static std::string flow(size_t index) { return text("flow", index); }
   double metric(const std::string& name) { return cluster.primary(0).host().metric(name); }
@@ -37,7 +36,7 @@ class TagPages : public Story {
   void run_workflows(size_t steps, wire::HoldChange first = kHold) {
     for (size_t round = 0; round < steps; ++round) {
       for (size_t i = 0; i < kWorkflows; ++i) step(i, seqs[i].empty() ? first : kNone);
-      append_many("filler", 2, 4 * kKiB);
+      append_many("filler", 6, 4 * kKiB);
     }
     let_memory_go();
   }

@@ -17,8 +17,7 @@ ClusterOptions with_pages(ClusterOptions options) {
   options.log = {.segment_bytes = 256 * kKiB, .recent_bytes = 16 * kKiB, .cache_bytes = 16 * kKiB};
   options.log.scrub_bytes_per_second = 0;
   options.index.table_postings = 1024;
-  options.live_bytes = 16 * kKiB;
-  options.pages.enabled = true;
+  options.pages.memory_bytes = 16 * kKiB;
   return options;
 }
 

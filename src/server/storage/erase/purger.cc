@@ -141,7 +141,6 @@ void Purger::save() {
         stage_ = status ? Stage::kIdle : Stage::kMarking;
         save_at_ = status ? Time() : context_.env.now + kRetryDelay;
         if (!status) return;
-        context_.live.clear();
         context_.purged = goal_;
       });
 }

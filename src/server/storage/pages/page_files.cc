@@ -27,7 +27,7 @@ PageFiles::PageFiles(Env& env, const PageOptions& options)
     : env_(env), format_{env.cluster, options.stripe_bytes} {
   CHECK(options.stripe_bytes % kBlockBytes == 0 && options.stripe_bytes > kBlockBytes);
   for (OpenPageFile& file : open_page_files(env.disk(), may_have_any_)) {
-    if (options.enabled && !has_file(file.name.shard, file.name.file.number)) add(std::move(file));
+    if (options.are_enabled() && !has_file(file.name.shard, file.name.file.number)) add(std::move(file));
   }
 }
 

@@ -10,6 +10,8 @@ namespace metalog::storage {
 namespace {
 
 constexpr Bytes kPrefix = "pages-";
+// A hint for the cache that releases up to 0.5.0 had in place of pages.
+constexpr Bytes kOldHint = "live-places";
 // New files wait for the errand, so it reads only so much.
 constexpr int kFiltersPerErrand = 256;
 constexpr int kFiltersPerStripe = 16;
@@ -30,7 +32,7 @@ Status remove_others(Disk& disk, const std::set<std::string>& kept) {
   const auto names = disk.list();
   if (!names) return names.failure();
   for (const std::string& name : *names) {
-    if (!name.starts_with(kPrefix) || kept.contains(name)) continue;
+    if ((!name.starts_with(kPrefix) && name != kOldHint) || kept.contains(name)) continue;
     if (Status status = disk.remove(name); !status && status.failure().error_number != ENOENT) return status;
   }
   return {};
@@ -66,8 +68,7 @@ std::vector<OpenPageFile> open_page_files(Disk& disk, bool& has_any) {
   has_any = !names;
   if (!names) return files;
   for (const std::string& text : *names) {
-    if (!text.starts_with(kPrefix)) continue;
-    has_any = true;
+    has_any |= text.starts_with(kPrefix) || text == kOldHint;
     std::optional<PageFileName> name = parse(text);
     if (!name) continue;
     const auto handle = disk.open(text, {.direct = true});

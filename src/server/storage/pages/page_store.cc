@@ -129,7 +129,7 @@ struct PageStore::Parts {
   PageRoom room;
   PageFiles files{env, options};
   PageTables tables{};
-  TableJournal journal{env, tables, options.enabled, options.stripe_bytes};
+  TableJournal journal{env, tables, options.are_enabled(), options.stripe_bytes};
   const State* state = nullptr;
   bool has_table_ahead = true;
   std::vector<Watchers> watchers{};  // By shard.
@@ -167,7 +167,7 @@ const PageOptions& PageStore::options() const { return parts_->options; }
 
 // An earlier release wouldn't purge them.
 bool PageStore::is_on() const {
-  return parts_->options.enabled && parts_->state != nullptr &&
+  return parts_->options.are_enabled() && parts_->state != nullptr &&
          parts_->state->version() >= kThirdClusterVersion;
 }
 
@@ -326,7 +326,7 @@ Time PageStore::poll() {
 }
 
 void PageStore::describe(Health& health) const {
-  if (!options().enabled) return;
+  if (!options().are_enabled()) return;
   uint64_t slots = 0;
   uint64_t behind = 0;
   uint64_t live_bytes = 0;

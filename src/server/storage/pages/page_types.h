@@ -12,9 +12,9 @@ namespace metalog::storage {
 enum class PageSuccessor : uint8_t { kMirrors, kFills, kNone };
 
 struct PageOptions {
-  // Pages give a cold step one disk read in place of three. They are off until they are whole: see
-  // journal/tag-pages.md.
-  bool enabled = false;
+  bool are_enabled() const { return memory_bytes > 0; }
+
+  size_t memory_bytes = 128 * kMiB;
   size_t head_bytes = 2300;    // A head with more gives all but its newest record to a chunk.
   size_t stripe_bytes = kMiB;  // Two or more whole blocks.
   uint64_t most_bytes = UINT64_MAX;

@@ -10,10 +10,6 @@ constexpr size_t kMaxSkippedPostings = 32'768;
 constexpr size_t kMaxUsualBytes = 32 * kKiB;
 constexpr size_t kPrefetchedPostings = 3;
 constexpr size_t kFewRecords = 2;
-// A longer page would push many workflows' records out of memory.
-constexpr size_t kMaxKeptRecords = 4096;
-// A page that lacks so many comes from the disk anyway, and looking for the rest would only slow it.
-constexpr size_t kMaxLiveMisses = 1024;
 
 // A record beyond the limit is not sent: the engine must first make room for it.
 bool fits(const Posting& posting, const wire::Fetch& fetch, wire::FetchReply& reply) {
@@ -74,12 +70,10 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
     const auto& [seq, time_ms, location, id_hash, id_check] = posting_at(i);
     size_bytes += location.size_bytes;
     if (size_bytes > std::min<size_t>(fetch.limit_bytes, kMaxUsualBytes)) return false;
-    const Bytes record = intact_record_in(
-        context_.live.is_old(location) ? context_.live.find(location) : context_.log.read_recent(location));
+    const Bytes record = intact_record_in(context_.log.read_recent(location));
     if (record.empty()) return false;
     append_item(items_, seq, time_ms, record);
   }
-  if (count > 0) note_use(fetch, posting_at(0).location, count);
   reply.kept_from = trimmed_before;
   reply.items = items_.view();
   return true;
@@ -138,7 +132,6 @@ Lookup Answerer::answer_kept(const wire::Fetch& fetch, SeqNum snapshot, wire::Fe
   }
   if (reply.status != wire::FetchStatus::kOk)
     return fetch.backward ? Lookup::kReady : skip_erased(fetch, snapshot, reply);
-  keep_live(fetch);
   reply.more = taken < found || found == wanted;
   const Lookup lookup = fetch.backward && !reply.more ? check_trimmed(fetch, reply) : Lookup::kReady;
   const bool is_page = lookup == Lookup::kReady && reply.status == wire::FetchStatus::kOk;
@@ -249,13 +242,11 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
     if (total_bytes > fetch.limit_bytes) break;
     const Location location = posting.location;
     total_bytes += location.size_bytes;
-    const bool is_old = context_.live.is_old(location);
     Bytes& stored = stored_.emplace_back();
-    if (is_old && from_log_.size() < kMaxLiveMisses) stored = context_.live.find(location);
     if (!is_copy(location)) {
       // The index has seen to the first few.
-      if (stored.empty() && stored_.size() > kPrefetchedPostings) context_.log.prefetch(location);
-      if (!is_old) stored = context_.log.read_recent(location);
+      if (stored_.size() > kPrefetchedPostings) context_.log.prefetch(location);
+      stored = context_.log.read_recent(location);
     }
     if (!stored.empty()) continue;
     if (loads_ != Loads::kAny && (is_copy(location) || !context_.log.in_memory(location))) {
@@ -271,21 +262,6 @@ Lookup Answerer::read_postings(const wire::Fetch& fetch) {
     if (lookup == Lookup::kWait) all = lookup;
   }
   return all;
-}
-
-bool Answerer::note_use(const wire::Fetch& fetch, Location first, size_t count) {
-  if (!fetch.backward && count > 1) context_.live.on_replay(first);
-  // A flood of replays that are never repeated would only push out what is in use.
-  return context_.live.is_old(first) && context_.live.touch(fetch.tag);
-}
-
-void Answerer::keep_live(const wire::Fetch& fetch) {
-  if (stored_.empty() || stored_.size() > kMaxKeptRecords) return;
-  if (!note_use(fetch, postings_[0].location, stored_.size())) return;
-  LiveRecords& live = context_.live;
-  for (const size_t i : from_log_) {
-    if (live.is_old(postings_[i].location)) live.keep(fetch.tag, postings_[i].location, stored_[i]);
-  }
 }
 
 }  // namespace metalog::storage

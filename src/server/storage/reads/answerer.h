@@ -46,10 +46,6 @@ class Answerer {
   SeqNum kept_from() const { return hold_.kept_from(context_.state().trims().before); }
   // Reads the postings into `stored_`. All the reads start before any is waited for.
   Lookup read_postings(const wire::Fetch& fetch);
-  // Tells the live records of a page. Returns whether its old ones are worth keeping.
-  bool note_use(const wire::Fetch& fetch, Location first, size_t count);
-  // Call it once the bytes in `stored_` have been used.
-  void keep_live(const wire::Fetch& fetch);
 
   Context& context_;
   TagHistory& history_;
@@ -60,7 +56,7 @@ class Answerer {
   Hold hold_;  // The fetched tag's.
   std::vector<Posting> postings_;
   std::vector<Bytes> stored_;
-  std::vector<size_t> from_log_;  // The places in `stored_` that no live record filled.
+  std::vector<size_t> from_log_;  // The places in `stored_` whose records aren't recent.
   Buffer& items_ = context_.items;
 };
 

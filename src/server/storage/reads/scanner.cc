@@ -1,6 +1,7 @@
 #include "server/storage/reads/scanner.h"
 
 #include "common/wire/client.h"
+#include "server/storage/pages/page_memory.h"
 
 namespace metalog::storage {
 namespace {
@@ -132,7 +133,9 @@ bool Scanner::add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum s
 // An engine asks for a shard's next range only when it has this one, so the disk would idle meanwhile.
 void Scanner::read_ahead(const wire::Fetch& fetch, SeqNum snapshot) {
   const bool in_a_row = std::exchange(scanned_upto_, snapshot) == fetch.after;
-  if (!in_a_row || !context_.live.is_old(postings_[0].location) || !context_.disk_line.is_open()) return;
+  const bool is_old =
+      postings_[0].location.position + context_.page_memory.recent_bytes() < context_.log.end_position();
+  if (!in_a_row || !is_old || !context_.disk_line.is_open()) return;
   const PostingRange next{snapshot, snapshot + kRangesAhead * (snapshot - fetch.after), kMaxRows};
   if (history_.find(kWholeShard, next, postings_) != Lookup::kReady) return;
   size_t total_bytes = 0;

@@ -19,7 +19,6 @@
 #include "server/storage/log/log.h"
 #include "server/storage/rations.h"
 #include "server/storage/reads/disk_line.h"
-#include "server/storage/reads/live_records.h"
 #include "server/storage/replica/known_owners.h"
 #include "server/storage/replica/stamp.h"
 
@@ -114,7 +113,6 @@ struct Context {
   Feed& feed;
   Log& log;
   Index& index;
-  LiveRecords& live;
   PageMemory& page_memory;
   HeldDisk& held_disk;
   PageStore& page_store;
@@ -134,7 +132,6 @@ struct Context {
   Counters counters;
   KnownOwners known_owners;
   std::vector<NoteTag> all_note_tags;  // By shard. Finding any takes finding all, so the replicas share them.
-  bool followers_are_read = false;     // As much as primaries, since relays use this loop as a gateway.
   Buffer to_self;                      // Messages between shards of this loop.
   Glance glance;                       // Room for one,
   Buffer items;                        // and for the records of one answer.

@@ -123,7 +123,6 @@ class ReplicaLog {
   bool note_link(const Entry& entry, Location at, HintBatch* hints);
   void add_pending(const Batch& batch, uint64_t position);
   void drop_staged();
-  bool is_read_here() const { return context_.followers_are_read || ordering().primary == context_.env.self; }
   bool settle(const PendingBatch& batch);
   void settle_linked(const PendingBatch& batch, const SeqRange& numbers);
   void settle_postings(Offset end, const SeqRange& numbers);
