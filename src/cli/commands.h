@@ -15,6 +15,7 @@ namespace metalog::cli {
 void on_run(CLI::App& command, std::function<Status()> action);
 
 void add_local_commands(CLI::App& app);
+void add_sandbox_commands(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_probe_command(CLI::App& app);

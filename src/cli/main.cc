@@ -25,6 +25,7 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
 
   add_local_commands(app);
+  add_sandbox_commands(app);
   add_status_command(app);
   add_probe_command(app);
   add_console_command(app);

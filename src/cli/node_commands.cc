@@ -77,12 +77,7 @@ Status run_node_command(const NodeFlags& flags) {
   if (Status checked = check_config(options->config); !checked && !flags.config.empty()) return checked;
   if (!flags.secret_file.empty()) options->config.secret_file = std::filesystem::absolute(flags.secret_file);
   options->insecure = flags.insecure;
-  options->render_status = [](const wire::FullStatus& cluster,
-                              std::optional<dispatcher::Overview> workflows) {
-    Survey survey = Survey::of(cluster, nullptr);
-    survey.workflows = std::move(workflows);
-    return format_json(survey);
-  };
+  options->render_status = render_status;
   if (flags.verbose) set_log_level(Severity::kDebug);
   return end_with(run_node(std::move(*options)));
 }

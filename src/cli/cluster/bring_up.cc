@@ -33,7 +33,7 @@ std::string end_of_log(const std::string& path) {
 
 class Starter {
  public:
-  Starter(const LocalCluster& cluster, std::string token) : cluster_(cluster), token_(std::move(token)) {}
+  Starter(const LocalCluster& cluster, std::string token, std::map<std::string, pid_t> children = {}) : cluster_(cluster), token_(std::move(token)), children_(std::move(children)) {}
 
   Result<Started> run(Duration timeout) {
     const Time deadline = monotonic_now() + timeout;
@@ -112,6 +112,10 @@ class Starter {
 };
 
 }  // namespace
+
+Result<Started> await_serving(const LocalCluster& cluster, std::map<std::string, pid_t> children, Duration timeout) {
+  return Starter(cluster, "", std::move(children)).run(timeout);
+}
 
 Result<Started> bring_up(const LocalCluster& cluster, Duration timeout) {
   const Config& config = cluster.config();

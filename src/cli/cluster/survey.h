@@ -51,5 +51,7 @@ std::string format_quotas(const std::vector<wire::QuotaStatus>& quotas);
 std::string format_json(const Survey& survey);
 // Shards with nothing wrong are listed only if `all_shards`.
 std::string format_text(const Survey& survey, bool all_shards);
+// An http::StatusRenderer.
+std::string render_status(const wire::FullStatus& cluster, std::optional<dispatcher::Overview> workflows);
 
 }  // namespace metalog

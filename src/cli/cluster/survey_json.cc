@@ -118,4 +118,10 @@ std::string format_json(const Survey& survey) {
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
+std::string render_status(const wire::FullStatus& cluster, std::optional<dispatcher::Overview> workflows) {
+  Survey survey = Survey::of(cluster, nullptr);
+  survey.workflows = std::move(workflows);
+  return format_json(survey);
+}
+
 }  // namespace metalog

@@ -27,6 +27,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"/v1/quotas", {}},
     {"/v1/status", {}},
     {"/v1/rights", {}},
+    {"/v1/clock", {}},
     {"/v1/workflows/start", {}},
     {"/v1/workflows/signal", {}},
     {"/v1/workflows/result", {}},

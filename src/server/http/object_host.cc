@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "server/http/token_notary.h"
+#include "server/runtime/sandbox_clock.h"
 
 namespace metalog::http {
 namespace {
@@ -65,7 +66,7 @@ ObjectHost::ObjectHost(const RouteContext& context)
     : sessions_(context.sessions),
       timer_(sessions_.context()),
       forwarder_(context),
-      objects_({.clock = {monotonic_now, unix_time_ms, [this](Time time) { wake_at(time); }},
+      objects_({.clock = {monotonic_now, unix_time_ms, [this](Time time) { wake_at(time); }, has_sandbox_clock() ? skipped_ms : nullptr},
                 .seed = random_id(),
                 .connect = std::bind_front(log_for, std::ref(sessions_)),
                 .on_race = [this](const std::string& key) { forwarder_.note_race(key); },

@@ -118,9 +118,10 @@ Routes quota_routes(const RouteContext& context);
 Routes object_routes(const RouteContext& context);
 Routes status_routes(const RouteContext& context);
 Routes workflow_routes(const RouteContext& context);
+Routes clock_routes(const RouteContext& context);
 
 inline constexpr std::array kRouteFamilies{
-    record_routes, quota_routes, object_routes, status_routes, workflow_routes,
+    record_routes, quota_routes, object_routes, status_routes, workflow_routes, clock_routes,
 };
 
 }  // namespace metalog::http

@@ -39,6 +39,8 @@ struct ServerOptions {
   std::vector<std::string> listed_engines{};
   std::string own_address{};
   StatusRenderer render_status{};
+  // Only a sandbox has it. As in DispatcherThread.
+  std::function<void(uint64_t to_ms, Time deadline, std::function<void(bool)> done)> advance_clock{};
   // As this engine knows them. Any thread may call these.
   std::function<ClusterVersion()> cluster_version = [] { return ClusterVersion(); };
   std::function<ObjectTerms()> object_terms = [] { return ObjectTerms(); };

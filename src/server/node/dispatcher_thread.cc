@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <future>
 #include <thread>
 
@@ -11,6 +12,7 @@
 #include "server/http/caller.h"
 #include "server/http/monitoring.h"
 #include "server/runtime/logging.h"
+#include "server/runtime/sandbox_clock.h"
 #include "server/runtime/system.h"
 #include "server/workflows/calls/dispatcher.h"
 #include "server/workflows/roster/registry.h"
@@ -119,9 +121,23 @@ class Driver final : public DispatcherThread {
       http::add_function_metrics(health, prefix, version, each);
   }
 
+  void advance_clock(uint64_t to_ms, Time deadline, std::function<void(bool)> done) override {
+    asio::post(context_, [=, this, done = std::move(done)]() mutable {
+      advances_.push_back({to_ms, deadline, registry_reads_, std::move(done)});
+    });
+  }
+
  private:
+  struct Advance {
+    uint64_t to_ms = 0;
+    Time deadline;
+    uint64_t registry_reads = 0;  // A later one has all the functions that its caller has registered.
+    std::function<void(bool)> done;
+  };
+
   // No callback of the old dispatcher may run, so the session is replaced too.
   void boot(bool dispatches) {
+    advancing_.reset();
     dispatcher_.reset();
     caller_.reset();
     log_.emplace(context_, options_);
@@ -135,7 +151,7 @@ class Driver final : public DispatcherThread {
     dispatcher_.emplace(
         dispatcher::World{*log_, *caller_, monotonic_now, unix_time_ms,
                           [this](Severity severity, const std::string& line) { report(severity, line); },
-                          random_id()},
+                          random_id(), has_sandbox_clock() ? skip_to : nullptr},
         options_.dispatcher);
   }
 
@@ -147,14 +163,32 @@ class Driver final : public DispatcherThread {
       const bool is_needed =
           read_at_ != kNever && !has_left_ && dispatcher_ && dispatcher_->needs_functions();
       if (is_needed && std::exchange(may_hurry_, false)) read_at_ = {};
+      const Time advance_at = advance();
       if (monotonic_now() >= read_at_) read_registry();
       has_left_ |= leaving_ != nullptr;
       if (leaving_ && (!dispatcher_ || dispatcher_->hand_over()))
         std::exchange(leaving_, nullptr)->set_value();
-      set_alarm(std::min(read_at_, dispatcher_ ? dispatcher_->poll() : kNever));
+      set_alarm(std::min({read_at_, advance_at, dispatcher_ ? dispatcher_->poll() : kNever}));
       context_.run_one();
       for (size_t handlers = 1; handlers < kHandlersInATurn && context_.poll_one() > 0;) ++handlers;
     }
+  }
+
+  // Returns when to call it again.
+  Time advance() {
+    if (advances_.empty()) return kNever;
+    const Advance& first = advances_.front();
+    const bool has_registry = last_registry_read_ > first.registry_reads;
+    if (!has_registry && read_at_ != kNever) read_at_ = {};
+    if (has_registry && dispatcher_ && !advancing_) advancing_ = dispatcher_->advance(first.to_ms);
+    if (has_registry && !dispatcher_) skip_to(first.to_ms);
+    const bool has_arrived = has_registry && !(advancing_ && advancing_->is_running());
+    if (has_arrived || monotonic_now() >= first.deadline) {
+      advancing_.reset();
+      first.done(has_arrived);
+      advances_.pop_front();
+    }
+    return monotonic_now() + 10ms;
   }
 
   void begin_again() {
@@ -166,7 +200,8 @@ class Driver final : public DispatcherThread {
 
   void read_registry() {
     read_at_ = kNever;
-    dispatcher::read_registry(*log_, [this](const client::Reply<dispatcher::Registry>& registry) {
+    dispatcher::read_registry(*log_, [this, number = ++registry_reads_](const client::Reply<dispatcher::Registry>& registry) {
+      if (registry) last_registry_read_ = number;
       read_at_ = monotonic_now() + kRegistryPeriod;
       may_hurry_ = registry.ok();
       if (registry && !has_left_) registry_ = *registry;
@@ -235,6 +270,10 @@ class Driver final : public DispatcherThread {
   std::optional<OwnEngine> log_;
   std::unique_ptr<dispatcher::Caller> caller_;
   std::optional<dispatcher::Dispatcher> dispatcher_;
+  std::deque<Advance> advances_;
+  std::optional<objects::Task<objects::Done>> advancing_;  // For the first of those.
+  uint64_t registry_reads_ = 0;
+  uint64_t last_registry_read_ = 0;  // That has succeeded.
   std::optional<dispatcher::Registry> registry_;  // It has been read, and not yet applied.
   Time read_at_{};
   bool may_hurry_ = false;                               // The last read of the registry has succeeded.

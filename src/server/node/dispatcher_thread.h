@@ -25,6 +25,8 @@ class DispatcherThread {
   // Any thread may call these. They block for a second at most.
   virtual void hand_over() = 0;
   virtual void add_metrics(NodeHealth& health) = 0;
+  // Moves a sandbox's clock from timer to timer. `done` runs on this thread, with false after the deadline.
+  virtual void advance_clock(uint64_t to_ms, Time deadline, std::function<void(bool)> done) = 0;
 };
 
 }  // namespace metalog

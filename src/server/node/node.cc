@@ -13,6 +13,7 @@
 #include "server/node/secret_file.h"
 #include "server/node/sole_sequencer.h"
 #include "server/relay/relay.h"
+#include "server/runtime/sandbox_clock.h"
 #include "server/runtime/server.h"
 #include "server/runtime/socket.h"
 
@@ -252,6 +253,9 @@ class Node {
     for (const NodeConfig& node : config_.nodes) {
       if (node.role == Role::kEngine) engines.push_back(node.address.text());
     }
+    const std::function advance_clock = [this](uint64_t to_ms, Time deadline, std::function<void(bool)> done) {
+      dispatcher_->advance_clock(to_ms, deadline, std::move(done));
+    };
     auto server = http::Server::start(
         {.health = [this] { return health(); },
          .security = security_ ? &*security_ : nullptr,
@@ -264,6 +268,7 @@ class Node {
          .listed_engines = std::move(engines),
          .own_address = node_.address.text(),
          .render_status = options_.render_status,
+         .advance_clock = has_sandbox_clock() ? advance_clock : decltype(advance_clock)(),
          .cluster_version = [this] { return settings_.version(); },
          .object_terms = [this] { return settings_.object_terms(); }});
     if (!server) return server.failure();

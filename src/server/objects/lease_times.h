@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "common/base/types.h"
 
@@ -29,6 +30,14 @@ class LeaseTimes {
     if (!expiries) expiries = std::make_shared<Expiries>();
     return expiries;
   }
+  // A sandbox has skipped so much time in all.
+  void note_skipped(uint64_t total_ms) {
+    if (total_ms == skipped_ms_) return;
+    const std::chrono::milliseconds skip(total_ms - std::exchange(skipped_ms_, total_ms));
+    for (const auto& [tag, expiries] : by_tag_) {
+      for (auto& [lease, end] : *expiries) end -= skip;
+    }
+  }
 
  private:
   // Past that, it drops those that no object uses, which only makes their leases longer.
@@ -36,6 +45,7 @@ class LeaseTimes {
 
   std::map<std::string, std::shared_ptr<Expiries>> by_tag_;
   size_t sweep_at_ = 0;
+  uint64_t skipped_ms_ = 0;
 };
 
 // The length of a renewal. It never ends the lease sooner, since it may be a late attempt.

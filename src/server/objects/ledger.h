@@ -207,6 +207,7 @@ class Ledger : public Object {
     const Reply<Value> before = value_in<Value>(*snapshot);
     if (!before) co_return before.error();
     Value value = *before;
+    if (world_.timers.may_skip()) world_.lease_times.note_skipped(world_.timers.skipped_ms());
     lease_due_ = observe(value);
     const Reply<Done> reduced = co_await reduce(value, *snapshot, round);
     if (!reduced) co_return reduced.error();
@@ -286,6 +287,7 @@ class Ledger : public Object {
   Task<Done> rest() {
     if (waiters_.empty() && !has_news_) co_await sleep_until(std::min(lease_due_, now() + kLinger));
     for (const Waiter& waiter : waiters_) round_due_ = std::min(round_due_, waiter.call->wait_until);
+    if (world_.timers.may_skip() && !waiters_.empty()) round_due_ = std::min(round_due_, now() + kLinger);
     while (!waiters_.empty() && !has_news_) {
       const Time due = std::min(round_due_, lease_due_);
       co_await sleep_until(due);

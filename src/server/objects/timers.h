@@ -14,6 +14,7 @@ struct Clock {
   std::function<uint64_t()> unix_ms;
   // Asks for a `poll` at that time, which is earlier than the one that was last asked for or returned.
   std::function<void(Time)> wake_at;
+  std::function<uint64_t()> skipped_ms{};  // Only a sandbox has it. `now` leaves those out.
 };
 
 class Timers {
@@ -31,6 +32,8 @@ class Timers {
 
   Time now() const { return clock_.now(); }
   uint64_t unix_ms() const { return clock_.unix_ms(); }
+  bool may_skip() const { return clock_.skipped_ms != nullptr; }
+  uint64_t skipped_ms() const { return clock_.skipped_ms(); }
 
   [[nodiscard]] Timer at(Time time, std::function<void()> ring) {
     return {this, {add(time, std::move(ring))}};

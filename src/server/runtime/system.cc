@@ -16,6 +16,8 @@
 #include <system_error>
 #include <thread>
 
+#include "server/runtime/sandbox_clock.h"
+
 namespace metalog {
 namespace {
 
@@ -53,7 +55,7 @@ void sleep_until(Time deadline, int descriptor) {
 
 uint64_t unix_time_ms() {
   const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::duration_cast<std::chrono::milliseconds>(since_epoch).count();
+  return std::chrono::duration_cast<std::chrono::milliseconds>(since_epoch).count() + skipped_ms();
 }
 
 uint64_t random_id() {

@@ -88,6 +88,7 @@ struct World {
   std::function<uint64_t()> wall_clock_ms;
   std::function<void(Severity, const std::string&)> report;
   uint64_t seed = 0;
+  std::function<void(uint64_t time_ms)> skip_to{};  // Only a sandbox can move its wall clock.
 };
 
 // False if the record is in the log, or never can be.

@@ -133,6 +133,8 @@ void Dispatcher::on_left_behind(Partition& partition) {
 }
 
 Time Dispatcher::poll() {
+  // A record from before a skip may have set the estimate back.
+  if (context_.skip_to) context_.raise_log_time(context_.wall_clock_ms());
   if (roster_) roster_->set_cut_off(reach_.is_cut_off());
   calls_.limits().set_sure_of_places(roster_ ? roster_->sure_until() : Time());
   context_.run_timers();

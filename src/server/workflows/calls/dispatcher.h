@@ -29,6 +29,8 @@ class Dispatcher final : Partition::Listener {
   Time poll();
   // The node has been told to stop. True once the others have been told to take over.
   bool hand_over();
+  // For a sandbox, which has one dispatcher. It skips from timer to timer, and only while no call is open or due.
+  objects::Task<objects::Done> advance(uint64_t to_ms);
   void describe(Health& health) const;
   std::vector<FunctionMetrics> describe_functions() const { return calls_.describe_functions(); }
 
@@ -45,7 +47,10 @@ class Dispatcher final : Partition::Listener {
   void load(ShardId shard);
   size_t count(Phase phase) const;
   void describe(Beat& beat);
+  // When the next call is due. Zero while there is any work.
+  uint64_t rests_until_ms() const;
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note) override {
+    ++changes_;
     calls_.on_change(partition, handle, note);
   }
   void on_left_behind(Partition& partition) override;
@@ -79,6 +84,7 @@ class Dispatcher final : Partition::Listener {
   std::optional<std::vector<Function>> functions_;
   std::vector<Limit> limits_;
   uint64_t functions_as_of_ = 0;
+  uint64_t changes_ = 0;
   Leaving leaving_ = Leaving::kNo;
 };
 

@@ -192,6 +192,20 @@ Time Limits::poll() {
   return std::min(next, resting_.empty() ? kNever : resting_.begin()->first);
 }
 
+Time Limits::rests_until() const {
+  for (const auto& [key, gate] : gates_) {
+    if (gate.state == Gate::State::kInLine || gate.state == Gate::State::kAtTurn) return {};
+  }
+  return resting_.empty() ? kNever : resting_.begin()->first;
+}
+
+void Limits::note_skip(Duration skip) {
+  for (auto& [key, gate] : gates_) {
+    if (gate.pace) gate.pace->note_skip(skip);
+  }
+  for (const auto& [until, gate] : std::exchange(resting_, {})) resting_.emplace(until - skip, gate);
+}
+
 Time Limits::serve(Gate& gate) {
   const Time now = context_.now();
   Time next = now + kPoolPeriod;

@@ -70,6 +70,10 @@ class Limits {
   void return_permit(Waiter waiter, std::unique_ptr<Permit> permit);
   // Returns when to poll again.
   Time poll();
+  // When a gate will next have something to do, by itself.
+  Time rests_until() const;
+  // The log's clock has skipped so much.
+  void note_skip(Duration skip);
   size_t waiting() const { return waiting_; }
   Orphans& orphans() { return orphans_; }
   // From then on this dispatcher may have lost its pools' places, and has no permits for them but those in

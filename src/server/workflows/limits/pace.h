@@ -29,6 +29,7 @@ class Pace {
   void note_use(Duration delay);
   // Until then there is nothing to take or to reserve.
   Time next_change() const;
+  void note_skip(Duration skip) { reserve_at_ -= skip; }
 
  private:
   bool has_starts() const;
