@@ -13,6 +13,8 @@ Platforms give each deploy a URL of its own, so the dispatcher can keep a workfl
 
 The note's condition also tells a new workflow from one that began before the first version. If anything has come since the start, the dispatcher reads the history. So no date is needed, and the first version causes no wave of appends: an old workflow gets its note when it next wakes.
 
+At first, such a workflow stayed only while a function without a version could serve it. Once that was removed, it went on in the new code, in mid-history. Now it waits. Only one that has been handed over counts as new.
+
 The note names no prefix, and the longest one that has this version serves it. So a workflow keeps its code if a longer prefix is added.
 
 ## Checkpoints

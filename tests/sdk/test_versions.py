@@ -112,6 +112,29 @@ class Versions(unittest.TestCase):
         self.do("workflows", "move", "--id", id, "--to", "2")
         self.assertEqual(workflow.result(self.client, id, timeout=PATIENCE_S), 2)
 
+    def test_a_workflow_from_before_the_versions_waits_for_its_function(self):
+        workflow.register(self.client, shorter := self.prefix("alike"), self.shop.url(1))
+        self.begin(id := f"{shorter}new/a")
+        self.shop.deploy(prefix := f"{shorter}new/", 2)
+        self.assertEqual(self.listed(shorter), {None: (None, 1)})
+        self.assert_refused("unfinished workflows", workflow.unregister, shorter)
+        workflow.unregister(self.client, shorter, force=True)
+        workflow.signal(self.client, id, "go")
+        eventually("it is listed", lambda: "removed\tversion none\t1 unf" in self.do("functions", "list"))
+        self.assertEqual(self.shop.books(id), ["charge 1"])
+        workflow.move_all(self.client, prefix, version="none", to="2")
+        self.assertEqual(workflow.result(self.client, id, timeout=PATIENCE_S), 2)
+
+    def test_one_that_is_handed_over_gets_the_current_version(self):
+        self.shop.deploy(prefix := self.prefix("alike"), 1)
+
+        def dies(context, _):
+            context.step("charge", lambda _: None)
+            raise KeyError
+
+        self.assertRaises(KeyError, workflow.run, self.client, id := prefix + "a", dies)
+        self.assertEqual(self.begin(id), "1")
+
     def test_bad_shares_and_versions_change_nothing(self):
         prefix, url = self.prefix("alike"), self.shop.url(1)
         self.assert_refused("needs all of them", workflow.register, prefix, url, version="1", share=10)

@@ -26,8 +26,14 @@ constexpr size_t kMostUrlBytes = 2 * kKiB;
 constexpr uint64_t kMostConcurrency = 100'000;
 constexpr uint32_t kLongestCallSeconds = 86'400;
 
-// A function's version, share and count are null unless its prefix has versions. So is a count that is
-// unknown.
+// A function with this prefix may then be all that can serve the workflows from before those versions.
+bool covers_versions(const Registry& registry, const std::string& prefix) {
+  const auto first = registry.versions.lower_bound(prefix);
+  return first != registry.versions.end() && first->first.starts_with(prefix);
+}
+
+// A function's version and share are null unless its prefix has versions. Its count is null unless it covers
+// any, or if it is unknown.
 Response answer_with_counts(const dispatcher::Options& file, const Registry& registry,
                             std::optional<Counts> counts) {
   std::string list;
@@ -41,7 +47,7 @@ Response answer_with_counts(const dispatcher::Options& file, const Registry& reg
         function.timeout / 1.0s, R"(,"state":")", state, R"(","version":)",
         has_versions || state == "removed" ? json::quoted(version) : "null", R"(,"share":)",
         has_versions ? text(versions->second.share_of(function.version)) : "null", R"(,"workflows":)",
-        counts && (has_versions || state == "removed") ? text((*counts)[{function.prefix, version}]) : "null",
+        counts && (covers_versions(registry, function.prefix) || state == "removed") ? text((*counts)[{function.prefix, version}]) : "null",
         '}');
     if (counts) counts->erase({function.prefix, version});
   };
@@ -52,9 +58,8 @@ Response answer_with_counts(const dispatcher::Options& file, const Registry& reg
                                std::ranges::count(file.functions, function.prefix, &Function::prefix) > 0;
     add(function, is_overridden ? "overridden" : function.is_paused ? "paused" : "registered");
   }
-  for (const auto& [key, count] : counts.value_or(Counts())) {
-    if (key.second != kNoVersion) add({.prefix = key.first, .version = key.second}, "removed");
-  }
+  for (const auto& [key, count] : counts.value_or(Counts()))
+    add({.prefix = key.first, .version = key.second == kNoVersion ? "" : key.second}, "removed");
   return {200, R"({"functions":[)" + list + "]}"};
 }
 
@@ -203,7 +208,8 @@ void remove_function(const ServerOptions& options, WorkflowFinder& finder, Excha
   });
   const auto remove = [=](const client::Reply<Counts>& counts) {
     const auto change = [=](Registry& registry) -> Refusal {
-      if (!registry.versions.contains(prefix)) return remove_version(registry, prefix, version);
+      const bool has_versions = registry.versions.contains(prefix);
+      if (!covers_versions(registry, prefix) || !(has_versions || registry.functions.contains(prefix))) return remove_version(registry, prefix, version);
       if (version == kNoVersion && !registry.functions.contains(prefix))
         return client::Error{.code = ErrorCode::kInvalid,
                              .message = "only versions are registered for this prefix: name one"};

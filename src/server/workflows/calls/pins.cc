@@ -63,7 +63,7 @@ Task<bool> Pins::try_to_pin(const Job& job, bool insists) {
       co_return true;
     }
     last = standing->last;
-    stays = standing->has_run && routing_.function_for(job.id, kNoVersion) != nullptr;
+    stays = standing->has_run && !standing->is_handed_over;
   }
   const Bytes version = stays ? kNoVersion : routing_.draw(job.id);
   if (version.empty()) {

@@ -47,7 +47,9 @@ class Search : public std::enable_shared_from_this<Search> {
       take_child(record);
       standing_.has_run |=
           record.tag == id_ ? is_left_by_a_run(record.id) : record.id.starts_with(wire::kSignalPrefix);
+      if (standing_.start == 0) has_run_since_start_ = standing_.has_run;
       if (record.tag != id_) continue;
+      if (record.id == kSelfRunId) standing_.is_handed_over = standing_.start != 0 && !has_run_since_start_;
       if (record.id == wire::kResultId) {
         standing_.result = record.seq;
         return finish(State::kEnded);
@@ -150,6 +152,7 @@ class Search : public std::enable_shared_from_this<Search> {
   uint64_t after_ = 0;  // Earlier passes have met no checkpoint up to here.
   bool has_begun_again_ = false;
   std::string starts_tags_;  // Packed.
+  bool has_run_since_start_ = false;
   Standing standing_;
   std::set<std::string, std::less<>> heard_from_;
 };

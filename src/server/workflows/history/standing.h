@@ -47,6 +47,7 @@ struct Standing {
   uint64_t round = 0;  // The record that begins its round.
   Traits traits;
   bool checkpointed = false;
+  bool is_handed_over = false;  // Only its own process has run it.
   bool has_run = false;        // Some code has left a record in this round.
   bool dispatched = false;     // The cluster runs it.
   bool was_cancelled = false;  // In an earlier round.

@@ -221,6 +221,7 @@ void Catalog::put_on_page(Bytes id, uint64_t begun_by, Bytes version) {
   if (!query.wants_version(version)) return;
   if (query.wants_counts) {
     const Function* function = query.routing->function_for(id, version);
+    if (function == nullptr && version.empty()) return;
     return void(++page_.counts[{function != nullptr ? function->prefix : query.prefix,
                                 std::string(or_none(version))}]);
   }
