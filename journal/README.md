@@ -169,6 +169,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [bulk-calls](bulk-calls.md): Which workflows a bulk call reaches.
 - [values-and-names](values-and-names.md): Storing what a caller hands over as it was at the call, or refusing it.
 - [checks-pauses-and-traces](checks-pauses-and-traces.md): The check before a deploy, a step's backoff, and `traceparent`.
+- [sandbox](sandbox.md): A cluster for tests, whose clock skips time.
 - [versions](versions.md): How a workflow stays with the code that began it.
 - [which-path](which-path.md): How `patched` answers for a history that code without the call has made.
 - [copies-slices-and-late-schedules](copies-slices-and-late-schedules.md): Erasing a restarted workflow, complete lists among many held tags, overdue schedules, and one `show`.

@@ -32,7 +32,8 @@ def shipment(context: workflow.Context, order: dict[str, Any]) -> str:
     # This ends the run. No process waits, and the printer's signal brings the next call.
     label = context.wait_for("labelled")
     context.signal(order["container"], "arrived", label)
-    clearance = context.wait_for("customs")
+    # After three days this raises WaitTimeout, so the shipment fails, and the charge is refunded.
+    clearance = context.wait_for("customs", timeout=3 * 24 * 3600)
     return context.step("deliver", lambda key: call("deliver", key, context.id, clearance), cancellable=True)
 
 
@@ -41,4 +42,5 @@ def container(context: workflow.Context, parcels: int) -> str:
     return context.step("seal", lambda key: call("seal", key, context.id, arrived), cancellable=True)
 
 
-app = workflow.wsgi_app(client, {"shipment/": shipment, "container/": container})
+workflows: dict[str, Any] = {"shipment/": shipment, "container/": container}
+app = workflow.wsgi_app(client, workflows)

@@ -68,9 +68,11 @@ class Sandbox {
       if (child == 0) become_node(cluster->config(), node, parent);
       children_[node.name] = child;
     }
-    if (const Result<Started> started = await_serving(*cluster, children_, 60s); !started) return started.failure();
+    if (const Result<Started> started = await_serving(*cluster, children_, 60s); !started)
+      return started.failure();
     const NodeConfig& engine = *cluster->config().find("engine0");
-    return print(text("METALOG_ENDPOINT=", engine.address.text(), "\nMETALOG_URL=", cluster->config().http_url(engine), '\n'));
+    return print(text("METALOG_ENDPOINT=", engine.address.text(),
+                      "\nMETALOG_URL=", cluster->config().http_url(engine), '\n'));
   }
 
  private:
@@ -92,7 +94,8 @@ Status run(const Flags& flags) {
     std::array watched{pollfd{.fd = signals.fd(), .events = POLLIN},
                        pollfd{.fd = flags.ends_with_input ? STDIN_FILENO : -1, .events = POLLIN}};
     poll(watched.data(), watched.size(), -1);
-    if (const int signal = signals.take(); signal != 0) return signal == SIGCHLD ? Failure{"a node of the sandbox has stopped"} : Status();
+    if (const int signal = signals.take(); signal != 0)
+      return signal == SIGCHLD ? Failure{"a node of the sandbox has stopped"} : Status();
     if (char ignored = 0; watched[1].revents != 0 && read(STDIN_FILENO, &ignored, 1) <= 0) return {};
   }
 }
@@ -101,9 +104,11 @@ Status advance(const Flags& flags, client::Client& client) {
   const Result<uint64_t> duration_ns = parse_quantity(flags.duration, Unit::kNanoseconds);
   if (!duration_ns) return duration_ns.failure();
   const auto now = client.api({.method = "GET", .target = "/v1/clock"});
-  if (!now && now.error().code == client::ErrorCode::kInvalid) return Failure{"this cluster is no sandbox, so its clock can't be moved"};
+  if (!now && now.error().code == client::ErrorCode::kInvalid)
+    return Failure{"this cluster is no sandbox, so its clock can't be moved"};
   if (!now) return failure_of(now.error());
-  const std::string target = text("/v1/clock/advance?to=", json::View::of(now->body)["time"].count() + *duration_ns / 1'000'000);
+  const std::string target =
+      text("/v1/clock/advance?to=", json::View::of(now->body)["time"].count() + *duration_ns / 1'000'000);
   const auto later = client.api({.method = "POST", .target = target});
   return later ? Status() : failure_of(later.error());
 }
@@ -112,16 +117,20 @@ Status advance(const Flags& flags, client::Client& client) {
 
 void add_sandbox_commands(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
-  CLI::App& group = *app.add_subcommand("sandbox", "A private cluster for tests, which can skip time")->require_subcommand(1);
-  CLI::App& run_command = *group.add_subcommand("run", "Run one, print its addresses, and delete it when it is stopped");
+  CLI::App& group = *app.add_subcommand("sandbox", "A private cluster for tests, which can skip time")
+                         ->require_subcommand(1);
+  CLI::App& run_command =
+      *group.add_subcommand("run", "Run one, print its addresses, and delete it when it is stopped");
   flags->functions.add_to(run_command);
   run_command.add_flag("--until-eof", flags->ends_with_input, "Also stop when the input ends");
   on_run(run_command, [flags] { return run(*flags); });
 
-  CLI::App& advance_command = *group.add_subcommand("advance", "Move its clock, and make the calls that are due on the way");
+  CLI::App& advance_command =
+      *group.add_subcommand("advance", "Move its clock, and make the calls that are due on the way");
   advance_command.add_option("DURATION", flags->duration, "Such as 3d")->required();
   flags->target.add_options(advance_command);
-  on_run(advance_command, [flags] { return flags->target.with_client(std::bind_front(advance, std::cref(*flags))); });
+  on_run(advance_command,
+         [flags] { return flags->target.with_client(std::bind_front(advance, std::cref(*flags))); });
 }
 
 }  // namespace metalog::cli

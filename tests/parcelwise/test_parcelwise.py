@@ -41,6 +41,9 @@ class Parcelwise(unittest.TestCase):
     def test_shipments_wait_ten_times_as_long_as_the_retention(self):
         self.assertIn("whose records are held", self.run_example("--retention", "2"))
 
+    def test_its_own_tests_pass(self):
+        subprocess.run([sys.executable, "-m", "unittest"], cwd=ROOT / "examples/parcelwise", check=True)
+
     def test_the_audit_notices_breaches(self):
         self.assertEqual(problems_after(IN_ORDER), [])
         self.assertEqual(len(problems_after(IN_ORDER, box=2)), 1)

@@ -10,5 +10,5 @@ metalog_python_test(sdk ${PROJECT_SOURCE_DIR}/clients/python/src
   # The other files try the SDKs' own logic, with calls that these make too.
   SANITIZED test_quotas.py test_api_calls.py test_busy_tags.py test_conformance.py test_dates.py test_dispatched.py test_late_calls.py
     test_late_routes.py
-    test_long_reads.py test_managing.py test_pasted.py test_restore.py test_workflow_restarts.py test_workflow_signals.py
+    test_long_reads.py test_managing.py test_pasted.py test_restore.py test_sandbox.py test_workflow_restarts.py test_workflow_signals.py
   PROPERTIES FIXTURES_REQUIRED typescript)

@@ -9,7 +9,7 @@ from pathlib import Path
 from unittest import mock
 
 import metalog
-from local_cluster import METALOG, LocalCluster
+from local_cluster import METALOG, ROOT, LocalCluster
 from metalog import workflow
 from metalog.testing import Sandbox
 from watching import PATIENCE_S
@@ -65,7 +65,14 @@ class Skipping(unittest.TestCase):
             if kind == "pause/":
                 raise workflow.RetryAfter(DAY)
 
-        self.box.serve({it: lambda context, _, it=it: context.step("call", lambda _: call(it), limit="slow" if it == "limit/" else None) for it in calls})
+        self.box.serve(
+            {
+                it: lambda context, _, it=it: context.step(
+                    "call", lambda _: call(it), limit="slow" if it == "limit/" else None
+                )
+                for it in calls
+            }
+        )
         workflow.set_limit(self.client, "limit/", "slow", per_second=1 / 3600)
         for id in "pause/1", *(f"limit/{n}" for n in range(5)):
             workflow.start(self.client, id, None)
@@ -86,13 +93,15 @@ class Skipping(unittest.TestCase):
         self.assertEqual([job.attempt for job in queue.take(wait=PATIENCE_S / 2)], [2])
 
         def acquire(id):
-            return self.client.call(metalog.request.api("POST", "/v1/locks/acquire", {"name": "press", "lease": 3600}, id=id))
+            return self.client.call(
+                metalog.request.api("POST", "/v1/locks/acquire", {"name": "press", "lease": 3600}, id=id)
+            )["fence"]
 
         acquire("first")
         self.box.advance(minutes=30)
-        self.assertRaises(metalog.MetalogError, acquire, "second")
+        self.assertIsNone(acquire("second"))
         self.box.advance(minutes=31)
-        acquire("third")
+        self.assertIsNotNone(acquire("third"))
 
     def test_the_clock_stands_while_a_call_is_open(self):
         gate = threading.Event()
@@ -106,7 +115,10 @@ class Skipping(unittest.TestCase):
         self.assertRaises(ValueError, self.box.advance, -1)
         self.assertRaisesRegex(metalog.MetalogError, "2100", self.box.advance, days=40_000)
         gate.set()
-        subprocess.run([METALOG, "sandbox", "advance", "2d", "--endpoint", self.box.endpoint, "--timeout", "100"], check=True)
+        subprocess.run(
+            [METALOG, "sandbox", "advance", "2d", "--endpoint", self.box.endpoint, "--timeout", "100"],
+            check=True,
+        )
         self.assertEqual((self.state("hung"), (self.box.now() - began) // (DAY * 1000)), ("completed", 2))
 
 
@@ -124,8 +136,14 @@ class Lives(unittest.TestCase):
     def test_no_other_cluster_moves_its_clock(self):
         cluster = LocalCluster("--shards", "1")
         self.addCleanup(cluster.close)
-        done = subprocess.run([METALOG, "sandbox", "advance", "1h", "--dir", cluster.dir], capture_output=True)
+        done = subprocess.run(
+            [METALOG, "sandbox", "advance", "1h", "--dir", cluster.dir], capture_output=True
+        )
         self.assertIn(b"no sandbox", done.stderr)
+
+    def test_the_manuals_example(self):
+        page = (ROOT / "docs/testing-workflows.md").read_text()
+        exec(page.split("```python")[1].split("```")[0] + "test_an_unpaid_order_fails()", {})
 
     def test_typescript(self):
         subprocess.run(["node", Path(__file__).with_name("node_sandbox.js")], check=True)

@@ -28,15 +28,24 @@ export class Sandbox {
     await once(server, "listening");
     const url = `http://127.0.0.1:${String((server.address() as AddressInfo).port)}/`;
     // It ends with its input, so it outlives no test that is killed.
-    const cluster = spawn(binary, ["sandbox", "run", "--until-eof", "--function", `=${url}`], { stdio: ["pipe", "pipe", "inherit"] });
+    const cluster = spawn(binary, ["sandbox", "run", "--until-eof", "--function", `=${url}`], {
+      stdio: ["pipe", "pipe", "inherit"],
+    });
     try {
       await once(cluster, "spawn");
       const values: string[] = [];
       for await (const line of createInterface(cluster.stdout))
         if (values.push(line.replace(/^\w+=/, "")) === 2) break;
       const [endpoint, http] = values;
-      if (!endpoint || !http) throw new Error(`\`${binary} sandbox run\` has failed. It needs release 0.6.0 or later`);
-      const sandbox = new Sandbox(endpoint, http, new Client({ endpoints: [endpoint], token: "", timeoutMs }), server, cluster);
+      if (!endpoint || !http)
+        throw new Error(`\`${binary} sandbox run\` has failed. It needs release 0.6.0 or later`);
+      const sandbox = new Sandbox(
+        endpoint,
+        http,
+        new Client({ endpoints: [endpoint], token: "", timeoutMs }),
+        server,
+        cluster,
+      );
       sandbox.serve(workflows);
       return sandbox;
     } catch (error) {
@@ -57,7 +66,9 @@ export class Sandbox {
   /** Replaces its functions, as a deploy would. */
   serve(workflows: Workflows): void {
     const handler = nodeHandler(this.client, workflows);
-    this.server.removeAllListeners("request").on("request", (request, response) => void handler(request, response));
+    this.server
+      .removeAllListeners("request")
+      .on("request", (request, response) => void handler(request, response));
   }
 
   /** Its time, in Unix milliseconds. */
@@ -71,7 +82,9 @@ export class Sandbox {
     let ms = 0;
     for (const [unit, count] of Object.entries(skip)) ms += count * UNITS_MS[unit as keyof Skip];
     if (!(ms >= 0)) throw new RangeError(`a skip goes forward, by ${Object.keys(UNITS_MS).join(", ")}`);
-    await this.client.api("POST", "/v1/clock/advance", { parameters: { to: (await this.now()) + Math.floor(ms) } });
+    await this.client.api("POST", "/v1/clock/advance", {
+      parameters: { to: (await this.now()) + Math.floor(ms) },
+    });
   }
 
   async close(): Promise<void> {

@@ -33,7 +33,8 @@ std::string end_of_log(const std::string& path) {
 
 class Starter {
  public:
-  Starter(const LocalCluster& cluster, std::string token, std::map<std::string, pid_t> children = {}) : cluster_(cluster), token_(std::move(token)), children_(std::move(children)) {}
+  Starter(const LocalCluster& cluster, std::string token, std::map<std::string, pid_t> children = {})
+      : cluster_(cluster), token_(std::move(token)), children_(std::move(children)) {}
 
   Result<Started> run(Duration timeout) {
     const Time deadline = monotonic_now() + timeout;
@@ -113,7 +114,8 @@ class Starter {
 
 }  // namespace
 
-Result<Started> await_serving(const LocalCluster& cluster, std::map<std::string, pid_t> children, Duration timeout) {
+Result<Started> await_serving(const LocalCluster& cluster, std::map<std::string, pid_t> children,
+                              Duration timeout) {
   return Starter(cluster, "", std::move(children)).run(timeout);
 }
 

@@ -13,6 +13,7 @@ struct Started {
 // If a node ends meanwhile, the failure quotes its log. The others are then left running.
 Result<Started> bring_up(const LocalCluster& cluster, Duration timeout);
 // The same, for nodes that the caller has started.
-Result<Started> await_serving(const LocalCluster& cluster, std::map<std::string, pid_t> children, Duration timeout);
+Result<Started> await_serving(const LocalCluster& cluster, std::map<std::string, pid_t> children,
+                              Duration timeout);
 
 }  // namespace metalog

@@ -41,14 +41,16 @@ Response answer_with_counts(const dispatcher::Options& file, const Registry& reg
     const auto versions = registry.versions.find(function.prefix);
     const bool has_versions = versions != registry.versions.end();
     const std::string version(dispatcher::or_none(function.version));
-    list += text(
-        list.empty() ? "" : ",", R"({"prefix":)", json::quoted(function.prefix), R"(,"url":)",
-        json::quoted(function.url), R"(,"concurrency":)", function.concurrency, R"(,"call_timeout":)",
-        function.timeout / 1.0s, R"(,"state":")", state, R"(","version":)",
-        has_versions || state == "removed" ? json::quoted(version) : "null", R"(,"share":)",
-        has_versions ? text(versions->second.share_of(function.version)) : "null", R"(,"workflows":)",
-        counts && (covers_versions(registry, function.prefix) || state == "removed") ? text((*counts)[{function.prefix, version}]) : "null",
-        '}');
+    list +=
+        text(list.empty() ? "" : ",", R"({"prefix":)", json::quoted(function.prefix), R"(,"url":)",
+             json::quoted(function.url), R"(,"concurrency":)", function.concurrency, R"(,"call_timeout":)",
+             function.timeout / 1.0s, R"(,"state":")", state, R"(","version":)",
+             has_versions || state == "removed" ? json::quoted(version) : "null", R"(,"share":)",
+             has_versions ? text(versions->second.share_of(function.version)) : "null", R"(,"workflows":)",
+             counts && (covers_versions(registry, function.prefix) || state == "removed")
+                 ? text((*counts)[{function.prefix, version}])
+                 : "null",
+             '}');
     if (counts) counts->erase({function.prefix, version});
   };
   for (const Function& function : file.functions)
@@ -209,7 +211,8 @@ void remove_function(const ServerOptions& options, WorkflowFinder& finder, Excha
   const auto remove = [=](const client::Reply<Counts>& counts) {
     const auto change = [=](Registry& registry) -> Refusal {
       const bool has_versions = registry.versions.contains(prefix);
-      if (!covers_versions(registry, prefix) || !(has_versions || registry.functions.contains(prefix))) return remove_version(registry, prefix, version);
+      if (!covers_versions(registry, prefix) || !(has_versions || registry.functions.contains(prefix)))
+        return remove_version(registry, prefix, version);
       if (version == kNoVersion && !registry.functions.contains(prefix))
         return client::Error{.code = ErrorCode::kInvalid,
                              .message = "only versions are registered for this prefix: name one"};

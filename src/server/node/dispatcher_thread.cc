@@ -200,12 +200,13 @@ class Driver final : public DispatcherThread {
 
   void read_registry() {
     read_at_ = kNever;
-    dispatcher::read_registry(*log_, [this, number = ++registry_reads_](const client::Reply<dispatcher::Registry>& registry) {
-      if (registry) last_registry_read_ = number;
-      read_at_ = monotonic_now() + kRegistryPeriod;
-      may_hurry_ = registry.ok();
-      if (registry && !has_left_) registry_ = *registry;
-    });
+    dispatcher::read_registry(
+        *log_, [this, number = ++registry_reads_](const client::Reply<dispatcher::Registry>& registry) {
+          if (registry) last_registry_read_ = number;
+          read_at_ = monotonic_now() + kRegistryPeriod;
+          may_hurry_ = registry.ok();
+          if (registry && !has_left_) registry_ = *registry;
+        });
   }
 
   void look_for_schedules() {
@@ -273,7 +274,7 @@ class Driver final : public DispatcherThread {
   std::deque<Advance> advances_;
   std::optional<objects::Task<objects::Done>> advancing_;  // For the first of those.
   uint64_t registry_reads_ = 0;
-  uint64_t last_registry_read_ = 0;  // That has succeeded.
+  uint64_t last_registry_read_ = 0;               // That has succeeded.
   std::optional<dispatcher::Registry> registry_;  // It has been read, and not yet applied.
   Time read_at_{};
   bool may_hurry_ = false;                               // The last read of the registry has succeeded.

@@ -253,7 +253,8 @@ class Node {
     for (const NodeConfig& node : config_.nodes) {
       if (node.role == Role::kEngine) engines.push_back(node.address.text());
     }
-    const std::function advance_clock = [this](uint64_t to_ms, Time deadline, std::function<void(bool)> done) {
+    const std::function advance_clock = [this](uint64_t to_ms, Time deadline,
+                                               std::function<void(bool)> done) {
       dispatcher_->advance_clock(to_ms, deadline, std::move(done));
     };
     auto server = http::Server::start(

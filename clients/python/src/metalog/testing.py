@@ -25,11 +25,13 @@ _Workflows = Mapping[str, Callable[[Any, Any], Any]]
 class Sandbox:
     """A private cluster that calls these functions, by prefix. Closing it deletes its data.
 
-    It runs `binary`, or else METALOG_BINARY, or else the `metalog` on the path. Async functions share an event
-    loop of its own.
+    It runs `binary`, or else METALOG_BINARY, or else the `metalog` on the path. Async functions share an
+    event loop of its own.
     """
 
-    def __init__(self, workflows: _Workflows | None = None, *, binary: str | None = None, timeout: float = 60) -> None:
+    def __init__(
+        self, workflows: _Workflows | None = None, *, binary: str | None = None, timeout: float = 60
+    ) -> None:
         with contextlib.ExitStack() as stack:
             server = stack.enter_context(_Server(self._answer))
             self.endpoint, self.url = _run_cluster(stack, binary, f"http://127.0.0.1:{server.server_port}/")
@@ -43,7 +45,11 @@ class Sandbox:
 
     def serve(self, workflows: _Workflows) -> None:
         """Replaces its functions, as a deploy would."""
-        self._served = dict(workflows), Functions(BlockingIo(self.client), workflows), Functions(AsyncIo(self._async_client), workflows)
+        self._served = (
+            dict(workflows),
+            Functions(BlockingIo(self.client), workflows),
+            Functions(AsyncIo(self._async_client), workflows),
+        )
 
     def now(self) -> int:
         """Its time, in Unix milliseconds."""
@@ -72,14 +78,18 @@ class Sandbox:
         prefix = max(filter(id.startswith, workflows), key=len, default="")
         if not inspect.iscoroutinefunction(workflows.get(prefix)):
             return complete(blocking.answer("POST", signature, call))
-        return asyncio.run_coroutine_threadsafe(concurrent.answer("POST", signature, call), self._loop).result()
+        return asyncio.run_coroutine_threadsafe(
+            concurrent.answer("POST", signature, call), self._loop
+        ).result()
 
 
 def _run_cluster(stack: contextlib.ExitStack, binary: str | None, url: str) -> tuple[str, str]:
     """It ends with its input, so it outlives no test that is killed."""
     program = binary or os.environ.get("METALOG_BINARY") or "metalog"
     command = [program, "sandbox", "run", "--until-eof", "--function", f"={url}"]
-    process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+    process = stack.enter_context(
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    )
     stack.callback(process.terminate)  # A forked child may have kept that input open.
     assert process.stdout
     endpoint, http = (process.stdout.readline().partition("=")[2].strip() for _ in range(2))

@@ -29,7 +29,8 @@ class Dispatcher final : Partition::Listener {
   Time poll();
   // The node has been told to stop. True once the others have been told to take over.
   bool hand_over();
-  // For a sandbox, which has one dispatcher. It skips from timer to timer, and only while no call is open or due.
+  // For a sandbox, which has one dispatcher. It skips from timer to timer, and only while no call is open or
+  // due.
   objects::Task<objects::Done> advance(uint64_t to_ms);
   void describe(Health& health) const;
   std::vector<FunctionMetrics> describe_functions() const { return calls_.describe_functions(); }

@@ -48,9 +48,9 @@ struct Standing {
   Traits traits;
   bool checkpointed = false;
   bool is_handed_over = false;  // Only its own process has run it.
-  bool has_run = false;        // Some code has left a record in this round.
-  bool dispatched = false;     // The cluster runs it.
-  bool was_cancelled = false;  // In an earlier round.
+  bool has_run = false;         // Some code has left a record in this round.
+  bool dispatched = false;      // The cluster runs it.
+  bool was_cancelled = false;   // In an earlier round.
   std::optional<uint64_t> start;
   std::optional<Phase> phase;  // By its round's last note,
   uint64_t until_ms = Workflow::kNoTime;
