@@ -922,3 +922,13 @@ If two beats in a row were slow, that time grows with them, or a slow log would 
 **Fix:** [The limits stay shut until such a call has timed out](../answers-and-places.md#calls-whose-records-are-gone).
 
 **Test:** `HungCall.CountsThough...` in tests/dispatcher/limits_test.cc. `RandomLimits` now erases workflows too.
+
+## forgetting-hides-a-new-schedule
+
+**In a cluster without functions, a schedule went unnoticed if a forgetting took its announcement at once**
+
+**Cause:** A forgotten tag reads like an unused one, and an engine walks through the held tags only after an announcement.
+
+**Fix:** The last announcement is held, until an engine's walk finds no schedule.
+
+**Test:** `ScheduleWatch.FindsOneAfterAForgettingThatCameBeforeAnyLook`.

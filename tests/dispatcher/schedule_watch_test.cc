@@ -49,6 +49,12 @@ TEST_F(ScheduleWatch, FindsOneWhoseAnnouncementWasTrimmedUnseen) {
   EXPECT_TRUE(finds_one());
 }
 
+TEST_F(ScheduleWatch, FindsOneAfterAForgettingThatCameBeforeAnyLook) {
+  set_one();
+  trim_all(true);
+  EXPECT_TRUE(finds_one());
+}
+
 TEST_F(ScheduleWatch, FindsOneWhoseAnnouncementAndBeatsAreForgotten) {
   boot_all();
   set_one();

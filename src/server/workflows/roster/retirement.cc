@@ -4,6 +4,7 @@
 #include "server/workflows/history/table.h"
 #include "server/workflows/roster/registry.h"
 #include "server/workflows/roster/roster.h"
+#include "server/workflows/schedules/schedule_watch.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -64,7 +65,8 @@ class Retirement : public std::enable_shared_from_this<Retirement> {
   void list(const std::string& cursor) {
     log_.held({wire::kDispatchersPrefix, cursor}, then([this](const client::HeldPage& page) {
                 for (const client::HeldTag& held : page.tags) {
-                  if (held.tag != kRegistryTag && !is_schedule(held.tag)) tags_.push_back(held.tag);
+                  if (held.tag != kRegistryTag && held.tag != kAnnouncementsTag && !is_schedule(held.tag))
+                    tags_.push_back(held.tag);
                 }
                 page.cursor.empty() ? release(0) : list(page.cursor);
               }));

@@ -7,8 +7,6 @@
 namespace metalog::dispatcher {
 namespace {
 
-// Its records are empty.
-constexpr Bytes kAnnouncementsTag = "$workflows/scheduling";
 // Stands for the number of one that has been trimmed, perhaps before anyone saw it.
 constexpr uint64_t kTrimmedAnnouncement = UINT64_MAX;
 
@@ -16,12 +14,16 @@ void walk(Log& log, const std::string& cursor, uint64_t announcement, const Call
   log.held({kSchedulesPrefix, cursor}, [=, &log](const Reply<client::HeldPage>& page) {
     if (!page) return done(page.error());
     if (page->tags.empty() && !page->cursor.empty()) return walk(log, page->cursor, announcement, done);
-    done(KnownSchedules{!page->tags.empty(), announcement});
+    const KnownSchedules known{!page->tags.empty(), announcement};
+    if (known.exist || announcement == 0 || announcement == kTrimmedAnnouncement) return done(known);
+    log.release({.tag = kAnnouncementsTag, .upto = announcement},
+                [=](const Reply<std::string>& released) { released ? done(known) : done(released.error()); });
   });
 }
 
 // A walk costs storage several lookups for each held tag, and every engine would make one when it starts.
-// A schedule whose announcement is forgotten has had dispatchers, and those hold the notes.
+// Release 0.5.0 held no announcement. If it is forgotten, the schedule has had dispatchers, which hold the
+// notes.
 void walk_if_notes_are_held(Log& log, const Callback<KnownSchedules>& done) {
   log.partitions([=, &log](const Reply<std::string>& told) {
     if (!told) return done(told.error());
@@ -41,9 +43,13 @@ void walk_if_notes_are_held(Log& log, const Callback<KnownSchedules>& done) {
 Callback<MaybeSchedule> announcing(Log& log, Bytes id, const Callback<MaybeSchedule>& done) {
   return [&log, id = std::string(id), done](const Reply<MaybeSchedule>& changed) {
     if (!changed) return done(changed);
-    log.append_one({.tag = kAnnouncementsTag, .id = id}, [=](const Reply<client::Appended>& told) {
-      told ? done(changed) : in_doubt(done)(told.error());
-    });
+    const client::Hold hold = changed->has_value() ? client::Hold::kHold : client::Hold::kUnchanged;
+    log.append_one({.tag = kAnnouncementsTag, .id = id, .hold = hold},
+                   [=, &log](const Reply<client::Appended>& told) {
+                     if (!told) return in_doubt(done)(told.error());
+                     log.release({.tag = kAnnouncementsTag, .before = told->seq, .upto = told->seq},
+                                 [=](const auto& /*reply*/) { done(changed); });
+                   });
   };
 }
 

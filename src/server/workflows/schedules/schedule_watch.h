@@ -7,6 +7,9 @@
 
 namespace metalog::dispatcher {
 
+// Its records are empty. The last is held until an engine finds no schedule.
+inline constexpr Bytes kAnnouncementsTag = "$workflows/scheduling";
+
 struct KnownSchedules {
   bool exist = false;
   uint64_t announcement = 0;  // The last one that this reflects.
