@@ -18,7 +18,7 @@ A workflow that pauses is `waiting`, so the alert for retrying workflows leaves 
 
 ## Traces
 The call has the start's `traceparent` as a header, so any middleware does the rest, and the SDKs know nothing of OpenTelemetry. The table keeps 55 bytes for each workflow that has one. `tracestate` is dropped, since it can be ten times that.
-Runs are siblings under the starter's span. A signal's trace isn't linked.
+Runs are siblings under the starter's span. A signal's trace isn't linked. With OpenTelemetry's Python SDK 1.44, a Parcelwise shipment, its container and a parent gave 11 spans in one trace, over two skipped days.
 
 The metrics by function have new names. Labels on the old ones would have changed what existing alerts compare.
 

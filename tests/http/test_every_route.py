@@ -31,6 +31,7 @@ READ, APPEND = BOTH | {"read"}, BOTH | {"append"}
 # These stand for values that `query_of` makes for each call.
 NEW, TAIL, STARTED, FAILED, VERSIONED, TURN, FENCE = (object() for _ in range(7))
 COMMIT = '{"states": [1], "operations": [{"id": "c", "op": 1, "answer": 1}]}'
+SANDBOX_ONLY = "GET clock", "POST clock/advance"
 REGISTRY, SCHEDULES = "$workflows/functions", ("$workflows/schedules/a/", "$workflows/scheduling")
 
 
@@ -171,7 +172,7 @@ class EveryRoute(unittest.TestCase):
     def test_it_knows_every_route(self):
         source = "".join(file.read_text() for file in (ROOT / "src/server/http").glob("*_routes.cc"))
         routes = re.findall(r'"([A-Z]+)"[^"]*"/v1/([^"]+)"', source)
-        self.assertCountEqual(map(" ".join, routes), ROWS)
+        self.assertCountEqual(map(" ".join, routes), [*ROWS, *SANDBOX_ONLY])
 
     def test_each_right_allows_just_its_routes(self):
         for right, flags in TOKENS.items():

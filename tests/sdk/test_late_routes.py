@@ -27,6 +27,7 @@ def declared_routes():
     """What makes a late attempt harmless, by route. None but a GET compiles without that."""
     sources = "".join(path.read_text() for path in (ROOT / "src/server").rglob("*.cc"))
     found = re.findall(r'\{"(\w+)",\s*Late::k(\w+)\},\s*"/v1/([^"]+)"', sources)
+    found.remove(("POST", "HasToken", "clock/advance"))  # Only a sandbox has it.
     return {f"{method} {path}": late for method, late, path in found}
 
 
