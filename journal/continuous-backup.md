@@ -13,6 +13,17 @@ A base is a shard's markers and held file, which let the log below it expire.
 
 The price is that each base is a whole copy. So bases are renewed only when trims have freed more than they cost, which at worst doubles what is written. An idle shard's base is copied again too, or it would keep every later object.
 
+## Small objects
+By default a log is never trimmed, and each stream adds an object for each busy second. With three streams, each month would add four hours to a restore (extrapolated, at 30 ms and 16 at once).
+
+| option | verdict |
+| --- | --- |
+| Begin a new life. | The lag would grow for the whole copy. Running two lives at once needs the nodes to agree on when the first ends. |
+| Merge objects in the bucket. | A merged object is a second kind, which the search, the expiry and the sweep would all have to know. |
+| **Pull the old log again, into the stream's next objects.** | Chosen. The old objects then expire as usual, and only the download must know that a shard's log comes in two parts. |
+
+It happens once the objects outnumber both 100,000 and the bytes divided by 128 KiB. So it adds at most that much to each second, and a busy log is never merged.
+
 ## What a restore reads
 | option | verdict |
 | --- | --- |
@@ -48,7 +59,7 @@ The plugin only signs and sends. The protocol is in the program, where a scripte
 | trims | A replica keeps trimmed log for a slow copier for a while. After that the shard jumps to a new base, and the points in between aren't whole. |
 | holds | Bases have the held records, so those outlast `keep`. |
 | erasures | A restore carries the bucket's like an old folder's, so hosts that read the list at different times still agree on the ID. While the bucket is down the metalog keeps them, and refuses more after 100,000. |
-| restores | Erasures of a later life apply to the points that it continues. For those past the restored point they are stranded, and the restore refuses. Fences go on from each life's newest point. |
+| restores | Erasures of a later life apply to the points that it continues. For those past the restored point they are stranded, and the restore refuses. Their objects aren't swept either, since the erasure's boundary would take records there that it never covered. Fences go on from each life's newest point. |
 | upgrades | Copiers use only the messages of single backups, and 0.5.0 ignores their reports. No entry or file of the cluster changes, so it needs no gate. |
 | quotas | A point has them. A copier is no tenant. |
 | late attempts | A late put finds its key taken, or has the same bytes. A late report names its incarnation. |
@@ -59,7 +70,5 @@ Of the first 3,200 seeds, five failed, all through faults of the test: it left a
 
 ## Left to do
 - A standby that keeps restoring, and `metalog promote`.
-- Merging small objects. A log that is never trimmed has one for each stream and busy second, for ever. A second life that is copied while the first goes on would do it.
-- Sweeping the lives from before a restore. Their erased bytes stay until they expire.
 - Compression, which needs a new version of the objects.
 - No test has used AWS itself, or any credentials but static keys.

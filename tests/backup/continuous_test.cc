@@ -68,6 +68,21 @@ TEST_F(Continuous, BeginsWithWhatTrimsHaveLeft) {
   expect_exact_point();
 }
 
+TEST_F(Continuous, MergesTheSmallObjectsOfALogThatIsNeverTrimmed) {
+  continuous.keep = 1s;
+  continuous.most_small_objects = 20;
+  add_copier();
+  for (int round = 0; round < 400; ++round) {
+    append(cluster.tag_on(round % 2 == 0 ? 0 : 3), 1, 20);
+    cluster.run_for(continuous.interval);
+  }
+  // The served time ticks every 10 s, so the window has up to 200 rounds.
+  EXPECT_LT(bucket.keys_with("/stream-0/").size(), 250);
+  EXPECT_FALSE(bucket.objects.contains("life-1/stream-0/" + backup::name_of(100)));
+  expect_exact_point();
+  expect_exact_point({.time_ms = now_ms() - 1000});
+}
+
 TEST_F(Continuous, WritesNothingWhileTheLogIsIdle) {
   add_copiers();
   append("orders", 20);
@@ -409,7 +424,7 @@ TEST_F(ContinuousWithExpiry, CopierThatWakesAfterItsObjectsHaveExpiredAddsNone) 
 
 class ContinuousAfterARestore : public Continuous {
  protected:
-  // The restored cluster has Ann and Bob, and has lost Eve.
+  // The restored cluster has Ann and Bob, and has lost Eve, and a second record of Ann.
   ContinuousAfterARestore() : Continuous({.shards = 4, .retention = kLongRetention}) {
     add_copier();
     note("ann");
@@ -417,6 +432,7 @@ class ContinuousAfterARestore : public Continuous {
     note("bob");
     const uint64_t chosen = moment();
     note("eve");
+    note("ann");
     with_eve = moment();
     CHECK(download({.time_ms = chosen}).ok());
     CHECK(restore(target).ok());
@@ -453,6 +469,12 @@ TEST_F(ContinuousAfterARestore, ErasuresReachTheOldLifeOrRefuseIt) {
   EXPECT_FALSE(strands_erasures(in_first_life(only_ann)));
   EXPECT_EQ(restored("ann", in_first_life(only_ann)).error, wire::ErrorCode::kTrimmed);
   EXPECT_TRUE(strands_erasures(in_first_life(with_eve)));
+  target.run_for(1s);
+  EXPECT_EQ(std::ranges::count_if(
+                bucket.objects,
+                [](const auto& item) { return item.second.find("home of ann") != std::string::npos; }),
+            1)
+      << "only her lost record is left";
 }
 
 TEST_F(ContinuousAfterARestore, OldClusterStopsAndItsLifeExpires) {
@@ -519,6 +541,7 @@ class RandomRun : BucketRig {
     continuous.sweep_interval = any_scale(random_, 10ms, 1s);
     continuous.trim_delay = any_scale(random_, 1ms, 500ms);
     continuous.object_bytes = any_scale(random_, 256, 64 * kKiB);
+    if (random_.chance(0.5)) continuous.most_small_objects = any_scale(random_, 2, 30);
     continuous.copying.chunk_bytes = any_scale(random_, 64, 8 * kKiB);
   }
 

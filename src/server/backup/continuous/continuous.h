@@ -18,8 +18,9 @@ struct ContinuousOptions {
 
   Duration interval = 1s;  // Between points, and between a stream's objects that aren't full.
   uint64_t object_bytes = 16 * kMiB;
-  uint64_t least_trimmed_bytes = kMiB;  // Less isn't worth new bases, until `keep` has passed.
-  Duration trim_delay = 20s;            // The replicas have freed a trim's log by then.
+  uint64_t least_trimmed_bytes = kMiB;    // Less isn't worth new bases, until `keep` has passed.
+  Duration trim_delay = 20s;              // The replicas have freed a trim's log by then.
+  uint64_t most_small_objects = 100'000;  // If a restore would read more of a stream, they are merged.
   // Runs on the loop, about twice in an interval.
   std::function<void(const wire::BackupReport&)> on_report;
 };

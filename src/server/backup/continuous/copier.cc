@@ -79,6 +79,10 @@ void Copier::describe(wire::BackupReport& report) const {
     note(owned.stream->problem());
   }
   note(points_.problem());
+  if (streams_.contains(0)) {
+    report.unswept_erasures = std::max(report.unswept_erasures, old_lives_.unswept_erasures());
+    note(old_lives_.problem());
+  }
   note(checking_.problem());
 }
 
@@ -109,6 +113,7 @@ Time Copier::poll() {
   Time next = kNever;
   for (const auto& [number, owned] : streams_) next = std::min(next, owned.stream->poll());
   points_.poll(streams_.contains(0));
+  if (streams_.contains(0)) old_lives_.poll();
   return next;
 }
 

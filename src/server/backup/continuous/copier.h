@@ -1,6 +1,7 @@
 // Writes to one life: its list of erasures, and the streams that are this node's.
 #pragma once
 
+#include "server/backup/continuous/old_lives_sweep.h"
 #include "server/backup/continuous/point_keeper.h"
 #include "server/backup/continuous/stream.h"
 
@@ -35,6 +36,7 @@ class Copier {
   Context context_;
   std::map<uint32_t, Owned> streams_;
   PointKeeper points_{context_};
+  OldLivesSweep old_lives_{context_};
   Task listing_{context_.env};
   Time list_at_{};
   Task checking_{context_.env};

@@ -12,15 +12,25 @@ namespace {
 // One shard's chunks, in the order of their objects.
 class Assembly {
  public:
-  Assembly(ShardId shard, ShardManifest base, const State& cut, Disk* folder)
-      : shard_(shard), base_(std::move(base)), cut_(cut.shard(shard).ordered.length), folder_(folder) {
+  Assembly(ShardId shard, ShardManifest base, Offset merged_to, const State& cut, Disk* folder)
+      : shard_(shard),
+        base_(std::move(base)),
+        merged_to_(std::max(merged_to, base_.base.extent.length)),
+        cut_(cut.shard(shard).ordered.length),
+        folder_(folder) {
     uint64_t id = 0;
-    for (Piece* piece : {&markers_, &held_, &log_}) *piece = {.id = ++id, .erasures = cut.erasures().count()};
-    log_.end = base_.base.extent.length;
+    for (Piece* piece : {&markers_, &held_, &merged_, &log_})
+      *piece = {.id = ++id, .erasures = cut.erasures().count()};
+    merged_.end = base_.base.extent.length;
+    log_.end = merged_to_;
   }
 
   Status add(const Chunk& chunk) {
-    if (chunk.kind == ChunkKind::kLog) return add_batches(chunk.body);
+    if (chunk.kind == ChunkKind::kLog) {
+      const auto batches = decode<std::vector<Batch>>(chunk.body).value_or(std::vector<Batch>());
+      const Status merged = add_batches(merged_, batches, merged_to_);
+      return merged ? add_batches(log_, batches, cut_) : merged;
+    }
     const bool is_held = chunk.kind == ChunkKind::kHeld;
     if (chunk.kind == ChunkKind::kBase ||
         std::ranges::count(is_held ? base_.held : base_.markers, chunk.piece, &Piece::id) == 0)
@@ -29,25 +39,28 @@ class Assembly {
     return write(is_held ? held_ : markers_, chunk.body, chunk.end);
   }
 
-  bool is_whole() const { return log_.end == cut_ && base_bytes_ == base_.size_bytes(); }
+  bool is_whole() const {
+    return merged_.end == merged_to_ && log_.end == cut_ && base_bytes_ == base_.size_bytes();
+  }
 
   ShardManifest manifest() const {
-    const auto list = [](const Piece& piece) {
-      return std::vector<Piece>(piece.size_bytes > 0 ? 1 : 0, piece);
+    const auto list = [](std::vector<Piece> pieces) {
+      std::erase_if(pieces, [](const Piece& piece) { return piece.size_bytes == 0; });
+      return pieces;
     };
-    return {base_.base, base_.holds, base_.outcomes, list(markers_), list(held_), list(log_)};
+    return {base_.base, base_.holds, base_.outcomes, list({markers_}), list({held_}), list({merged_, log_})};
   }
 
  private:
-  Status add_batches(Bytes body) {
+  Status add_batches(Piece& piece, const std::vector<Batch>& batches, Offset upto) {
     std::vector<Batch> wanted;
-    Offset end = log_.end;
-    for (const Batch& batch : decode<std::vector<Batch>>(body).value_or(std::vector<Batch>())) {
-      if (batch.first != end || batch.end() > cut_) continue;
+    Offset end = piece.end;
+    for (const Batch& batch : batches) {
+      if (batch.first != end || batch.end() > upto) continue;
       wanted.push_back(batch);
       end = batch.end();
     }
-    return wanted.empty() ? Status() : write(log_, encoded(wanted), end);
+    return wanted.empty() ? Status() : write(piece, encoded(wanted), end);
   }
 
   // Whoever is interrupted downloads again, so nothing is synced.
@@ -60,11 +73,13 @@ class Assembly {
 
   ShardId shard_;
   ShardManifest base_;
+  Offset merged_to_;  // The log below this may come after the log above.
   Offset cut_;
   Disk* folder_;
   uint64_t base_bytes_ = 0;
   Piece markers_;
   Piece held_;
+  Piece merged_;
   Piece log_;
 };
 
@@ -143,7 +158,8 @@ class Download {
       for (auto& [shard, base] : bases) {
         if (!base) return damage(shard);
         std::ranges::copy(base->erased_tags, std::back_inserter(manifest_.erased_tags));
-        shards_.try_emplace(shard, shard, std::move(base->manifest), point_.state, options_.folder);
+        shards_.try_emplace(shard, shard, std::move(base->manifest),
+                            heads[shard / point_.life.streams].merged_to, point_.state, options_.folder);
       }
     }
     return {};

@@ -189,7 +189,9 @@ Result<std::vector<PointName>> list_points(Bucket& bucket, const Life& life, uin
 bool Head::has_bases() const { return std::ranges::count(shards, 0U, &ShardHead::base_object) == 0; }
 
 uint64_t Head::kept_bytes(size_t place) const {
-  return shards[place].base_bytes + shards[place].log_bytes - needed.log_bytes_before[place];
+  const ShardHead& shard = shards[place];
+  return shard.base_bytes + (shard.merged_to > shard.base ? shard.merged_bytes : 0) + shard.log_bytes -
+         needed.log_bytes_before[place];
 }
 
 TagHashes tags_in(const std::vector<Chunk>& chunks, const TagHasher& hasher) {

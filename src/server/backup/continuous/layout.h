@@ -91,6 +91,10 @@ struct ShardHead {
   uint64_t base_object = 0;  // to this one, which has its Base. Zero until there is one.
   uint64_t base_bytes = 0;
   uint64_t erased_through = 0;  // Its erased tags reflect so many erasures.
+  // The log from the base up to here was copied again, into fewer objects, of which that is the first.
+  Offset merged_to;
+  uint64_t merged_from = 0;
+  uint64_t merged_bytes = 0;
 };
 
 struct Sweep {

@@ -9,6 +9,10 @@ namespace {
 constexpr int kUnpacedLag = 5;
 constexpr int kRivalsSilence = 3;
 constexpr uint64_t kTrimmedDivisor = 16;
+// A request takes a restore about as long as so many bytes.
+constexpr uint64_t kSmallObjectBytes = 128 * kKiB;
+// In upkeeps. A trim may have ended the last merge.
+constexpr int kMergePause = 12;
 constexpr size_t kMaxMarks = 32;
 
 struct Newest {
@@ -31,7 +35,9 @@ Status find_needed(Bucket& bucket, const Life& life, uint32_t stream, Head& head
   LifeReader reader(bucket, life);
   const auto last_useless = reader.last_head_where(stream, [&](const Head& older) {
     return std::ranges::equal(older.shards, head.shards, [&](const ShardHead& then, const ShardHead& now) {
-      return then.end <= now.base && older.number < now.base_from;
+      if (older.number >= now.base_from) return false;
+      return now.merged_to > now.base ? then.end <= now.merged_to && older.number < now.merged_from
+                                      : then.end <= now.base;
     });
   });
   if (!last_useless) return last_useless.failure();
@@ -56,7 +62,7 @@ struct Stream::Draft {
       if (*newest > object.head.number) return false;
     }
     if (bytes.empty()) {
-      if (Status found = has_base ? find_needed(bucket, life, stream, object.head) : Status(); !found)
+      if (Status found = frees_objects ? find_needed(bucket, life, stream, object.head) : Status(); !found)
         return found.failure();
       object.tags = tags_in(object.chunks, hasher);
       bytes = encode_object(life, object);
@@ -68,7 +74,7 @@ struct Stream::Draft {
   }
 
   Object object;
-  bool has_base = false;
+  bool frees_objects = false;
   std::string bytes;
 };
 
@@ -88,7 +94,13 @@ void Stream::receive(ShardId shard, Address from, const Message& message) {
   const bool is_of_log = message.type == storage::Pulled::kType;
   if (own.next_base && (!is_of_log || own.next_base->copy.is_probing()))
     own.next_base->copy.receive(from, message);
-  if (!own.log || !is_of_log) return;
+  if (!is_of_log) return;
+  // Only the merge's own answers count toward its rate.
+  if (own.merge && message.body.substr(sizeof shard).starts_with(encoded(own.merge->copy.manifest().end()))) {
+    own.merge->copy.receive(from, message);
+    if (!own.merge->copy.has_markers()) own.merge.reset();
+  }
+  if (!own.log) return;
   own.log->receive(from, message);
   if (!own.log->has_markers()) own.log.reset();
 }
@@ -122,6 +134,7 @@ Time Stream::poll() {
     Shard& shard = shards_[place];
     if (shard.next_base) next = std::min(next, shard.next_base->copy.poll(Offset()));
     if (shard.next_base && shard.next_base->copy.has_markers()) adopt_base(place);
+    if (shard.merge) next = std::min(next, poll_merge(place));
     if (!shard.log) continue;
     shard.log->set_paced(now >= unpaced_until_);
     next = std::min(next, shard.log->poll(shard.target));
@@ -181,8 +194,12 @@ void Stream::add(ShardId shard, ChunkKind kind, const Piece& piece, std::string 
     head.end = piece.end;
     head.log_bytes += body.size();
   }
-  gathered_bytes_ += body.size();
-  chunks_.push_back({shard, kind, piece.id, piece.end, std::move(body)});
+  gather({shard, kind, piece.id, piece.end, std::move(body)});
+}
+
+void Stream::gather(Chunk chunk) {
+  gathered_bytes_ += chunk.body.size();
+  chunks_.push_back(std::move(chunk));
   has_news_ = true;
 }
 
@@ -221,15 +238,30 @@ void Stream::adopt_base(size_t place) {
     head.base_object = next_.number;
     head.base_bytes = manifest.size_bytes();
     head.erased_through = next.erased_through;
-    add(shard.id, ChunkKind::kBase, {}, encoded(Base{manifest, next.copy.erased_tags()}));
+    gather({shard.id, ChunkKind::kBase, 0, Offset(), encoded(Base{manifest, next.copy.erased_tags()})});
+    frees_objects_ = true;
   }
   shard.next_base.reset();
   follow_log(place);
+  if (merges_) shard.merge.emplace(*this, shard.id, head);
+}
+
+Time Stream::poll_merge(size_t place) {
+  std::optional<Merge>& merge = shards_[place].merge;
+  if (merge->copy.manifest().end() < merge->upto) return merge->copy.poll(merge->upto);
+  ShardHead& head = next_.shards[place];
+  head.merged_to = merge->upto;
+  head.merged_from = merge->from_object;
+  head.merged_bytes = merge->copy.manifest().size_bytes();
+  has_news_ = frees_objects_ = true;
+  merge.reset();
+  return kNever;
 }
 
 void Stream::review_bases() {
   const Time now = context_.env.now;
-  if (std::ranges::any_of(shards_, [](const Shard& shard) { return shard.next_base.has_value(); })) return;
+  if (std::ranges::any_of(shards_, [](const Shard& shard) { return shard.next_base || shard.merge; })) return;
+  merges_ = false;
   if (renewing_for_) {
     next_.based_at_trim = *std::exchange(renewing_for_, std::nullopt);
     next_.based_ms = context_.served_ms();
@@ -241,10 +273,21 @@ void Stream::review_bases() {
   for (; !trim_points_.empty() && trim_points_.front().first + context_.options.trim_delay <= now;
        trim_points_.pop_front())
     freed = trim_points_.front().second;
-  if (!are_bases_outdated(freed)) return;
-  renewing_for_ = freed;
+  merges_ = now >= merge_at_ && has_too_many_objects();
+  if (merges_) merge_at_ = now + kMergePause * context_.periods.upkeep;
+  if (!merges_ && !are_bases_outdated(freed)) return;
+  renewing_for_ = std::max(freed, next_.based_at_trim);
   // Even a base that hasn't moved is copied again, since it would keep all later objects from expiring.
   for (size_t place = 0; place < shards_.size(); ++place) begin_base(place);
+}
+
+// A merge writes less than a small object's bytes for each object that it frees.
+bool Stream::has_too_many_objects() const {
+  uint64_t kept_bytes = 0;
+  for (size_t place = 0; place < shards_.size(); ++place) kept_bytes += written_.kept_bytes(place);
+  const uint64_t objects = written_.number + 1 - written_.needed.first_object;
+  return !frees_objects_ &&
+         objects > std::max(context_.options.most_small_objects, kept_bytes / kSmallObjectBytes);
 }
 
 // New bases never cost more bytes than they free, apart from one renewal in each `keep`.
@@ -289,8 +332,8 @@ void Stream::seal() {
   if (upkeep_.is_sweep_due(next_.sweep))
     next_.sweep = {next_.sweep.swept, shared.erasures.count(), next_.number + 1,
                    std::max<uint64_t>(context_.served_ms(), 1)};
-  const bool has_base = std::ranges::count(chunks_, ChunkKind::kBase, &Chunk::kind) > 0;
-  draft_ = std::make_shared<Draft>(Draft{{next_, {}, std::exchange(chunks_, {})}, has_base});
+  draft_ = std::make_shared<Draft>(
+      Draft{{next_, {}, std::exchange(chunks_, {})}, std::exchange(frees_objects_, false)});
   ++next_.number;
   gathered_bytes_ = 0;
   has_news_ = false;
@@ -312,7 +355,7 @@ void Stream::write() {
 
 void Stream::on_written() {
   written_ = std::move(draft_->object.head);
-  context_.wants_point |= draft_->has_base;
+  context_.wants_point |= draft_->frees_objects;
   draft_.reset();
   mark_lengths();
 }

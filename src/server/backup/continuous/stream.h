@@ -42,12 +42,30 @@ class Stream final : private ChunkSink {
     std::optional<FenceTicket> fence;
   };
 
+  // A second copy of the log from the base on, which needs far fewer objects than the first.
+  struct Merge final : ChunkSink {
+    Merge(Stream& owner, ShardId shard, const ShardHead& head)
+        : stream(owner),
+          copy(owner.context_.shared, shard, *this, head.base),
+          upto(head.end),
+          from_object(owner.next_.number) {}
+    void add(ShardId shard, ChunkKind kind, const Piece& piece, std::string body) override {
+      stream.gather({shard, kind, piece.id, piece.end, std::move(body)});
+    }
+
+    Stream& stream;
+    ShardCopy copy;
+    Offset upto;
+    uint64_t from_object;
+  };
+
   struct Shard {
     ShardId id = 0;
     Offset target;  // It trails the ordered length by a tick, so that the replicas have settled it.
     Offset next_target;
     std::optional<ShardCopy> log;  // Empty once a trim has overtaken it.
     std::optional<NextBase> next_base;
+    std::optional<Merge> merge;
   };
 
   // The shards' ordered lengths at that time.
@@ -59,13 +77,16 @@ class Stream final : private ChunkSink {
   struct Draft;
 
   void add(ShardId shard, ChunkKind kind, const Piece& piece, std::string body) override;
+  void gather(Chunk chunk);
   size_t place_of(ShardId shard) const { return shard / context_.life.streams; }
   void read_head();
   void start_copying();
   void follow_log(size_t place);
   void begin_base(size_t place);
   void adopt_base(size_t place);
+  Time poll_merge(size_t place);
   void review_bases();
+  bool has_too_many_objects() const;
   bool are_bases_outdated(SeqNum trimmed_before) const;
   void mark_lengths();
   void seal();
@@ -88,11 +109,14 @@ class Stream final : private ChunkSink {
   std::vector<Chunk> chunks_;
   uint64_t gathered_bytes_ = 0;
   bool has_news_ = false;
+  bool frees_objects_ = false;
   Time seal_at_{};
   Task task_{context_.env};
 
   std::deque<std::pair<Time, SeqNum>> trim_points_;
   std::optional<SeqNum> renewing_for_;  // The trim point, while all shards get new bases.
+  bool merges_ = false;                 // After those.
+  Time merge_at_{};
   std::deque<Mark> marks_;
   std::optional<Time> complete_at_;
   Time unpaced_until_{};

@@ -5,8 +5,6 @@
 namespace metalog::backup {
 namespace {
 
-constexpr size_t kObjectsInAStep = 64;
-
 struct Expired {
   bool has_more = false;
   std::string loss;
@@ -36,51 +34,16 @@ Result<std::string> check_object(Bucket& bucket, const Life& life, uint32_t stre
   return *newest == nullptr || (*newest)->needed.first_object <= number ? object.failure().message : "";
 }
 
+// Null if the pages lack some.
+Result<std::shared_ptr<const SweepTargets>> read_targets(Bucket& bucket, const Life& life, const Sweep& sweep,
+                                                         const State& state) {
+  const auto pages = read_pages(bucket, life, sweep.swept);
+  if (!pages) return pages.failure();
+  if (listed_through(*pages, sweep.swept) < sweep.goal) return std::shared_ptr<const SweepTargets>();
+  return std::make_shared<const SweepTargets>(*pages, life, state, sweep.swept, sweep.goal);
+}
+
 }  // namespace
-
-struct StreamUpkeep::Targets {
-  // Null if the pages lack some.
-  static Result<std::shared_ptr<const Targets>> read(Bucket& bucket, const Life& life, const Sweep& sweep,
-                                                     const State& state) {
-    const auto pages = read_pages(bucket, life, sweep.swept);
-    if (!pages) return pages.failure();
-    if (listed_through(*pages, sweep.swept) < sweep.goal) return std::shared_ptr<const Targets>();
-    auto targets = std::make_shared<Targets>(Targets{.hasher = state.hasher(life.cluster)});
-    for (const ErasurePage& page : *pages) {
-      for (uint64_t number = std::max(page.first, sweep.swept + 1);
-           number <= std::min(page.last(), sweep.goal); ++number) {
-        add_erasure(targets->erasures, page.erasures[number - page.first], state);
-        targets->tags.push_back(short_hash(page.erasures[number - page.first].tag));
-      }
-    }
-    std::ranges::sort(targets->tags);
-    return std::shared_ptr<const Targets>(std::move(targets));
-  }
-
-  // If another sweep gets in between, this fails, and is tried again.
-  Status sweep(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number) const {
-    Result<Object> object = read_object(bucket, life, stream, number, Upto::kTags);
-    if (!object) return object.failure();
-    if (std::ranges::none_of(object->tags,
-                             [this](uint32_t tag) { return std::ranges::binary_search(tags, tag); }))
-      return {};
-    object = read_object(bucket, life, stream, number, Upto::kChunks);
-    if (!object) return object.failure();
-    bool changes = false;
-    for (Chunk& chunk : object->chunks) {
-      std::string body = redacted(chunk.kind, chunk.body, chunk.end, {erasures, hasher});
-      changes |= body != chunk.body;
-      chunk.body = std::move(body);
-    }
-    const std::string key = life.object_key(stream, number);
-    const Status put = changes ? bucket.put(key, encode_object(life, *object), object->version) : Status();
-    return put ? bucket.remove_old_versions(key) : put;
-  }
-
-  Erasures erasures;
-  TagHashes tags;
-  TagHasher hasher;
-};
 
 bool StreamUpkeep::is_sweep_due(const Sweep& sweep) const {
   return sweep.goal == sweep.swept && context_.shared.erasures.count() > sweep.swept &&
@@ -124,19 +87,22 @@ void StreamUpkeep::sweep_some(const Sweep& sweep) {
   sweeping_.start(
       [&bucket = context_.bucket, life = context_.life, stream = stream_, sweep, state,
        known = targets_]() -> Result<Swept> {
-        const auto targets = known ? known : Targets::read(bucket, life, sweep, *state);
+        const auto targets = known ? known : read_targets(bucket, life, sweep, *state);
         if (!targets) return targets.failure();
         if (!*targets) return Swept{sweep.cursor, nullptr, "the backup's list of erasures is damaged"};
-        const auto names = bucket.list(life.stream_folder(stream), name_of(sweep.cursor), kObjectsInAStep);
+        const auto names =
+            bucket.list(life.stream_folder(stream), name_of(sweep.cursor), kObjectsInASweepsStep);
         if (!names) return names.failure();
         Swept swept{0, *targets};
         for (const std::string& name : *names) {
           if (!number_in(name)) continue;
-          const Status status = swept.targets->sweep(bucket, life, stream, *number_in(name));
+          const Result<Object> object = read_object(bucket, life, stream, *number_in(name), Upto::kTags);
+          const Status status =
+              object ? swept.targets->sweep(bucket, life, stream, *object) : object.failure();
           if (!status && !is_missing_or_damaged(status.failure())) return status.failure();
           // It may keep erased data, so it must expire.
           if (!status && status.failure().error_number == EBADMSG) swept.loss = status.failure().message;
-          if (names->size() == kObjectsInAStep) swept.cursor = *number_in(name);
+          if (names->size() == kObjectsInASweepsStep) swept.cursor = *number_in(name);
         }
         return swept;
       },

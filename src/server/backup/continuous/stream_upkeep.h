@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/backup/continuous/context.h"
+#include "server/backup/continuous/sweep_targets.h"
 #include "server/backup/continuous/task.h"
 
 namespace metalog::backup {
@@ -20,10 +21,9 @@ class StreamUpkeep {
   bool poll(const Head& written, Sweep& sweep);
 
  private:
-  struct Targets;
   struct Swept {
     uint64_t cursor = 0;  // Zero at the end.
-    std::shared_ptr<const Targets> targets;
+    std::shared_ptr<const SweepTargets> targets;
     std::string loss;
   };
 
@@ -36,7 +36,7 @@ class StreamUpkeep {
   Time expire_at_ = context_.env.now + context_.periods.upkeep;
   Task sweeping_{context_.env};
   std::optional<uint64_t> swept_to_;
-  std::shared_ptr<const Targets> targets_;
+  std::shared_ptr<const SweepTargets> targets_;
 };
 
 }  // namespace metalog::backup
