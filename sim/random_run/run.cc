@@ -54,6 +54,7 @@ void draw_pages(ClusterOptions& options) {
   pages.commit_interval = any_scale(random, 10ms, 500ms);
   pages.mirror_interval = any_scale(random, 10ms, 100ms);
   pages.checks_every_answer = random.chance(0.5);
+  pages.is_eager = random.chance(0.6);
   if (random.chance(0.2)) return;
   options.log.recent_bytes = 4 * kKiB;
   options.log.cache_bytes = 16 * kKiB;

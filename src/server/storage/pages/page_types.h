@@ -27,6 +27,8 @@ struct PageOptions {
   Duration write_delay = 500ms;
   // For the simulator: each answer from a page waits until the general path can confirm it.
   bool checks_every_answer = false;
+  // For the simulator too: any fetch makes a page and asks it first, as if no record were in memory.
+  bool is_eager = false;
   // The room that the pages of all loops on this disk take. It may be null if there is one.
   std::shared_ptr<std::atomic<uint64_t>> disk_bytes{};
 };

@@ -1,6 +1,7 @@
 #include "server/storage/reads/answerer.h"
 
 #include "common/wire/workflow.h"
+#include "server/storage/pages/page_store.h"
 
 namespace metalog::storage {
 namespace {
@@ -21,6 +22,10 @@ bool may_be_behind_forgetting(const wire::Fetch& fetch, const Trims& trims) {
   return fetch.follows && fetch.after + 1 < trims.forgotten_before();
 }
 
+bool is_eager_for_pages(const Context& context) {
+  return context.checks_short_paths && context.page_store.options().is_eager;
+}
+
 }  // namespace
 
 Lookup Answerer::answer(const wire::Fetch& fetch, Loads loads, wire::FetchReply& reply) {
@@ -28,7 +33,8 @@ Lookup Answerer::answer(const wire::Fetch& fetch, Loads loads, wire::FetchReply&
   if (const std::optional<Lookup> lookup = history_.pages().answer(fetch, loads, *this, reply))
     return *lookup;
   const Lookup lookup = answer_from_log(fetch, loads, reply);
-  if (lookup == Lookup::kReady && reply.from_disk) history_.pages().adopt(fetch, reply);
+  if (lookup == Lookup::kReady && (reply.from_disk || is_eager_for_pages(context_)))
+    history_.pages().adopt(fetch, reply);
   return lookup;
 }
 
@@ -54,7 +60,7 @@ bool Answerer::answer_usual(const wire::Fetch& fetch, const Glance& glance, wire
       (count > 0 && glance.postings[count - 1].seq < trimmed_before)) {
     return false;
   }
-  if (may_be_behind_forgetting(fetch, context_.state().trims())) return false;
+  if (may_be_behind_forgetting(fetch, context_.state().trims()) || is_eager_for_pages(context_)) return false;
   reply.more = fetch.backward && count == fetch.limit;
   if (history_.holds().copied_forward() > trimmed_before) return false;
   if (history_.holds().any() && !reply.more && fetch.after + 1 < trimmed_before &&
