@@ -87,6 +87,28 @@ TEST(IndexCost, FilesAndRewritesGrowWithTheLogarithm) {
   EXPECT_LT(rig.metric("index_merged_bytes_total"), 4 * rig.metric("index_flushed_bytes_total"));
 }
 
+TEST(IndexCost, UnderLoadItsWritesComeInNoBurstsAndKeepUp) {
+  IndexRig rig({.table_postings = 1 << 16});
+  rig.host.disk().options = {.min_latency = 50us, .max_latency = 100us};
+  const auto written = [&] { return rig.host.disk().counts().written_bytes; };
+  uint64_t most_bytes = 0;
+  for (int round = 0; round < 1000; ++round) {
+    const uint64_t before = written();
+    for (int i = 0; i < 1000; ++i, ++rig.tail)
+      rig.index->add(0, tag_number(shipment(rig.tail + 1)), record(rig.tail + 1));
+    if (rig.index->wants_checkpoint()) {
+      ASSERT_FALSE(rig.index->checkpoint_running());
+      rig.begin_checkpoint();
+    }
+    rig.host.wake();
+    rig.world.run_for(5ms);
+    most_bytes = std::max(most_bytes, written() - before);
+  }
+  EXPECT_GT(rig.metric("index_merged_bytes_total"), 0);
+  EXPECT_LE(rig.metric("index_files"), 10);
+  EXPECT_LT(most_bytes, 700 * kKiB);
+}
+
 TEST(IndexCost, AHugeTagIsSearchedWithoutReadingIt) {
   IndexRig rig(kOptions);
   rig.fill(300'000, one_tag);

@@ -80,7 +80,7 @@ class IndexRig {
   // Until the merges are over.
   void settle() {
     do world.run_for(5ms);
-    while (!host.disk().idle());
+    while (!host.disk().idle() || (host.up() && metric("index_merges") > 0));
   }
   // Adds records to shard 0 as a replica would, with checkpoints. `tag_of(seq)` is a tag's number.
   template <class TagOf>

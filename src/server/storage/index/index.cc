@@ -248,7 +248,7 @@ class FileIndex final : public Index {
     cache_.poll();
     // Once the views have moved on, more runs can be removed or merged.
     for (;;) {
-      const Time next = files_.poll(oldest_generation());
+      const Time next = files_.poll(recent_);
       if (!follow_files()) return next;
     }
   }

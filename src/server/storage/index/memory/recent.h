@@ -91,6 +91,7 @@ class Recent {
   const Generations& generations() const { return generations_; }
   bool wants_checkpoint() const;
   bool congested() const;
+  uint64_t ordered_postings() const { return ordered_count_; }
   uint64_t unwritten_postings() const { return ordered_count_ - ordered_when_written_; }
   // All that was ordered since the last call. It is given every shard that has pending postings.
   Slice freeze(std::span<RecentShard* const> shards);

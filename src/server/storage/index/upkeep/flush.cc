@@ -1,24 +1,26 @@
 #include "server/storage/index/upkeep/flush.h"
 
-#include "server/storage/index/memory/sorted_slice.h"
-
 namespace metalog::tag_index {
 
-Result<std::shared_ptr<Run>> flush(const Slice& slice, const Checkpoint& checkpoint,
-                                   const RunTarget& target) {
-  SortedSlice sorted(slice);
-  RunWriter writer(target);
-  std::span<Posting> postings;
-  for (const SortedSlice::Tag* tag = sorted.next(postings); tag != nullptr;) {
-    const Space space = tag->space;
-    const bool live = checkpoint.trims_of(space) != nullptr;
-    writer.begin_part(space, {});
-    for (; tag != nullptr && tag->space == space; tag = sorted.next(postings)) {
-      if (live) writer.add_tag(tag->key, postings);
+void Flush::step(size_t postings) {
+  if (!sorted_) sorted_.emplace(slice_);
+  std::span<Posting> of_tag;
+  for (size_t done = 0; done < postings || !writer_.status(); done += of_tag.size()) {
+    const SortedSlice::Tag* tag = sorted_->next(of_tag);
+    if (tag == nullptr) {
+      writer_.end_part();
+      sorted_.reset();
+      result_.emplace(writer_.finish());
+      return;
     }
-    writer.end_part();
+    if (tag->space != space_) {
+      writer_.end_part();
+      space_ = tag->space;
+      is_live_ = checkpoint_.trims_of(space_) != nullptr;
+      writer_.begin_part(space_, {});
+    }
+    if (is_live_) writer_.add_tag(tag->key, of_tag);
   }
-  return writer.finish();
 }
 
 }  // namespace metalog::tag_index

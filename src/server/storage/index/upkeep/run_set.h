@@ -7,7 +7,9 @@
 
 #include "server/storage/index/files/checkpoint.h"
 #include "server/storage/index/memory/recent.h"
+#include "server/storage/index/upkeep/flush.h"
 #include "server/storage/index/upkeep/merge.h"
+#include "server/storage/index/upkeep/pace.h"
 #include "server/storage/index/upkeep/scrubber.h"
 #include "server/storage/index/upkeep/spare_files.h"
 #include "server/storage/index/upkeep/summary_loader.h"
@@ -34,14 +36,14 @@ class RunSet {
   bool failed() const { return failure_.has_value(); }
   const std::optional<Failure>& bad_file() const { return bad_file_; }
 
-  // `oldest_generation` is the oldest that is still in memory.
-  Time poll(uint64_t oldest_generation);
+  Time poll(const Recent& recent);
   void describe(Health& health) const;
 
  private:
-  struct Flush {
+  struct Flushing {
     std::shared_ptr<const Checkpoint> checkpoint;
     Slice slice;
+    std::optional<Flush> attempt;
   };
   struct Merging {
     std::shared_ptr<Merge> merge;
@@ -51,7 +53,8 @@ class RunSet {
   Time start_jobs();
   void count_mended_pages(const Run& run);
   void start_loading();
-  void start_flush();
+  void start_flush_step();
+  void end_flush();
   void adopt_flush(std::shared_ptr<Run> run);
   void start_manifest();
   void start_removal();
@@ -76,13 +79,17 @@ class RunSet {
   SummaryLoader loader_;
   SpareFiles spares_{env_, table_postings_};
   Scrubber scrubber_;
-  std::unique_ptr<Flush> flush_;
+  std::unique_ptr<Flushing> flush_;
   std::vector<Merging> merges_;  // Each is smaller than the one before. Only the last runs.
   Runs replaced_;                // A manifest may still name these,
   Runs unnamed_;                 // and a lookup or a merge may still use these.
   size_t runs_at_rest_ = 0;      // Their number when no merge was last due.
   uint64_t oldest_generation_ = 1;
   Time flushed_at_{};
+  Pace pace_;
+  bool flush_is_behind_ = false;
+  Time flush_step_at_{};
+  Time merge_step_at_{};
   Time count_at_{};
   Time plan_at_{};
   Time retry_at_{};  // For flushes and manifests.
