@@ -29,6 +29,8 @@ class DiskQueue {
   std::vector<int> fds() const;
   size_t in_flight() const { return in_flight_; }
   bool is_syncing() const { return syncs_in_flight_ > 0; }
+  // One that becomes readable when a sync finishes. It is -1 if none runs, or if reads would also do that.
+  int fd_for_syncs() const;
   void describe(Health& health) const;
 
   void start_transfer(const Transfer& transfer, std::function<void(Status)> done);
