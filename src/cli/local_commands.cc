@@ -41,8 +41,7 @@ Result<LocalCluster> create(const std::string& dir, const ShapeFlags& given) {
 }
 
 // Flags that an existing cluster would ignore are an error. Repeating those that made it is fine.
-Status check_same_shape(const Config& config, const ShapeFlags& given) {
-  const ShapeFlags flags = given.for_one_machine(default_storage_nodes(config));
+Status check_same_shape(const Config& config, const ShapeFlags& flags) {
   const auto differs = [](const std::string& fact, const std::string& advice) {
     return Failure{text("the cluster exists already, with ", fact,
                         ". Leave that flag out, or choose another --dir. ", advice)};
@@ -75,6 +74,15 @@ Status check_same_shape(const Config& config, const ShapeFlags& given) {
                                                 : "To change a node's loops, use `metalog member replace`");
     }
   }
+  return {};
+}
+
+// Another release may have chosen another shape for the same cores, so those are no reason to refuse.
+Status check_flags(const Config& config, const ShapeFlags& flags) {
+  if (Status same = check_same_shape(config, flags); !same) return same;
+  if (!check_same_shape(config, flags.for_one_machine(default_storage_nodes(config))))
+    std::cerr
+        << "metalog: the cluster exists already and keeps its shape, though --cores would choose another\n";
   return {};
 }
 
@@ -141,7 +149,7 @@ Result<LocalCluster> open_or_create(const std::string& dir, const ShapeFlags& sh
   Result<LocalCluster> cluster = LocalCluster::open(dir);
   if (!cluster && cluster.failure().error_number == ENOENT) cluster = create(dir, shape);
   if (!cluster) return cluster;
-  if (Status same = check_same_shape(cluster->config(), shape); !same) return same.failure();
+  if (Status same = check_flags(cluster->config(), shape); !same) return same.failure();
   return cluster;
 }
 

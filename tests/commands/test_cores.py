@@ -26,7 +26,7 @@ class Cores(unittest.TestCase):
         return cluster
 
     def test_a_local_cluster_grows_with_its_cores_and_serves(self) -> None:
-        for cores, shape in {1: ([1] * 2, [1] * 3, 6), 32: ([1] * 7, [3] * 3, 18)}.items():
+        for cores, shape in {1: ([1] * 2, [1] * 3, 6), 32: ([1] * 8, [3] * 3, 18)}.items():
             cluster = self.up("--cores", str(cores))
             self.assertEqual(shape_in(cluster.dir / "cluster.toml"), shape)
             cluster.run("append", "tag", "some data")
@@ -34,20 +34,26 @@ class Cores(unittest.TestCase):
 
     def test_other_flags_have_the_last_word(self) -> None:
         for flags, shape in {
-            "--engines 2 --storage 2 --shards 5": ([2] * 2, [2] * 2, 5),
+            "--engines 2 --storage 2 --shards 5": ([2] * 2, [3] * 2, 5),
             "--engine-loops 2 --storage-loops 2 --set cluster.shards=7": ([2] * 2, [2] * 3, 7),
         }.items():
             self.assertEqual(shape_in(self.up("--cores", "20", *flags.split()).dir / "cluster.toml"), shape)
 
-    def test_an_existing_cluster_takes_its_own_cores_again_and_no_others(self) -> None:
+    def test_an_existing_cluster_keeps_its_shape_and_says_so_for_other_cores(self) -> None:
         cluster = self.up("--cores", "12")
         for flags in (["--cores", "12"], []):
             self.assertIn("Started 0", cluster.run("up", *flags))
-        for cores, complaint in {"32": "is fixed when a cluster is created", "0": "from 1 to 1024"}.items():
-            command = [METALOG, "up", "--cores", cores, "--dir", str(cluster.dir)]
-            refused = subprocess.run(command, capture_output=True, text=True, check=False)
-            self.assertNotEqual(refused.returncode, 0)
-            self.assertIn(complaint, refused.stderr)
+        shape = shape_in(cluster.dir / "cluster.toml")
+        for flags, starts, complaint in (
+            (["--cores", "32"], True, "keeps its shape"),
+            (["--cores", "12", "--shards", "5"], False, "is fixed when a cluster is created"),
+            (["--cores", "0"], False, "from 1 to 1024"),
+        ):
+            command = [METALOG, "up", *flags, "--dir", str(cluster.dir)]
+            again = subprocess.run(command, capture_output=True, text=True, check=False)
+            self.assertEqual(again.returncode == 0, starts)
+            self.assertIn(complaint, again.stderr)
+        self.assertEqual(shape_in(cluster.dir / "cluster.toml"), shape)
 
     def test_a_list_of_hosts_gives_cores(self) -> None:
         hosts = "a.test cores=32\nb.test\nc.test\n"
