@@ -193,6 +193,8 @@ class Cluster:
         retention["retention.ids"] = f"{shape['ids']}s"
         for path, value in (shape["set"] | retention).items():
             tables.setdefault(path.split(".")[0], {})[path.split(".")[1]] = value
+        if shape["continuous"]:
+            tables["backup"] = {"url": folder + "/bucket", "sweep": "1s"}
         self.tables, self.retired = tables, []
         self.write_config()
         self.ca = folder + "/ca.pem"

@@ -867,6 +867,8 @@ def run_eraser(c, seed, shared):
             if "ok" in me.append(tag, [entry], None, rng.random() < 0.1):
                 tags[tag].append(secret)
             rng.random() < 0.03 and me.release(tag)
+            if rng.random() < 0.2:  # So that storage's caches on disk get the secrets too.
+                me.pages(1, tag=rng.choice([*tags, *entry.also]), limit=1000)
             time.sleep(rng.choice([0, 0.02]))
             if shared.stop.value:
                 return

@@ -133,6 +133,8 @@ def plant(events, only=()):
 
     replaced = {runs[e["ok"]]["olds"][0][1] for e in log.ops["key.change"] if lasting(e)}
 
+    unmoved = {e["flow"] for e in log.ops["flow.start"]} - {e["flow"] for e in log.ops["flow.move"]}
+
     def shared(e):
         return op("key.get", "ok")(e) and [
             at
@@ -237,6 +239,10 @@ def plant(events, only=()):
         "new signal refused": (
             op("flow.signal", "ok"),
             lambda e, all: all.append(dict(e, error="id_reused", seq=log.tail + 1)),
+        ),
+        "another version runs it": (
+            lambda e: op("flow.bank")(e) and log.shape["versions"] and e["flow"] in unmoved,
+            lambda e, all: all.append(dict(e, server="planted")),
         ),
         "workflow never ends": (
             lambda e: e["op"] == "flow.record" and e["id"] == "result",

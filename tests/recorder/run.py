@@ -130,6 +130,8 @@ def draw_shape(rng, overrides):
             wide=rng.choice([0, 0, 200]),
             cleanup=rng.random() < 0.5,
             limits=rng.random() < 0.5,
+            continuous=rng.random() < 0.4,
+            versions=rng.random() < 0.5,
         )
         | overrides
         | dict(set=settings | overrides.get("set", {}))
@@ -240,18 +242,43 @@ def back_up(c, rng, note, end, made):
         time.sleep(rng.choice([0.2, 1, 3]))
 
 
-def restore(c, seed, shared, first, folder, *made):
+def restore_points(c, seed, shared, first, rng, note):
+    """Searches the continuous backup for erased data, and restores two of its points."""
+    c.healthy(60)  # The clean-up leaves a node stopped.
+    tail, end = first.sdk.append("last", b"").seq, time.monotonic() + 60
+    if (done := c.cli("erase", "last", "--wait", timeout=60)).returncode:
+        return [("HEAL", "an erasure doesn't reach the backup: " + done.stderr[-300:])]
+    # No sweep reaches the lives from before a restore.
+    life = max(glob.glob(c.dir + "/bucket/life-*"), key=lambda path: int(path.rpartition("-")[2]))
+    while (found := log_calls.search(c, [life], erased_secrets(c, 1e18))) and time.monotonic() < end:
+        time.sleep(0.5)
+    note(op="search", where="backup", final=True, found=found)
+    ended, problems = time.monotonic(), []
+    for upto in (rng.randint(tail // 2, tail), rng.randint(tail // 4, tail // 2)):
+        words = [c.dir + "/bucket", "--upto", str(upto)]
+        check = subprocess.run(
+            [faulty_cluster.BIN, "restore", *words, "--check"], capture_output=True, text=True
+        )
+        if problems or "no whole point that is so early" in check.stderr:
+            break
+        # On new hosts only the backup knows of the erasures, and the fences go by the clock.
+        problems = restore(c, seed, shared, first, words, 0, ended, on_new_hosts=not c.shape["clocks"])
+    return problems
+
+
+def restore(c, seed, shared, first, source, *made, on_new_hosts=False):
     """Restores a backup. What is read then is judged as if it had been read during that backup."""
     made, witness = list(made), Caller(c, "restored", seed, shared, c.engines, 20).sdk
     seen = witness.tail()
     [shutil.rmtree(path) for path in glob.glob(c.dir + "/*/data/replaced-*")]
     [node.stop() for node in c.nodes]
+    [shutil.rmtree(node.data) for node in c.of("storage", "sequencer") if on_new_hosts]
     c.tables["retention"] = {"ids": "1h"}  # So that it deletes nothing more.
     c.write_config()
     names = [node.name for node in c.of("storage", "sequencer")]
     began = time.monotonic()
     done = subprocess.run(
-        [faulty_cluster.BIN, "restore", folder, "--config", c.config, *(f"--name={name}" for name in names)],
+        [faulty_cluster.BIN, "restore", *source, "--config", c.config, *(f"--name={name}" for name in names)],
         capture_output=True,
         text=True,
     )
@@ -505,8 +532,10 @@ def run(folder, seed, shape, seconds):
             [job.kill() for job in jobs]
             longest = sorted(made, key=lambda it: it[1] - it[2])[: shape["backups"]]
             # The newest comes first, since erasures can rule it out once an older one has been restored.
-            for backup in sorted(longest, key=lambda it: -it[1]):
-                problems = problems or restore(c, seed, shared, first, *backup)
+            for path, *times in sorted(longest, key=lambda it: -it[1]) * (not shape["continuous"]):
+                problems = problems or restore(c, seed, shared, first, [path], *times)
+            if shape["continuous"]:
+                problems = problems or restore_points(c, seed, shared, first, rng, note)
     finally:
         servers and servers.close()
         [job.kill() for job in jobs]

@@ -54,6 +54,7 @@ def serve(folder, port, token, *engines):
                 nonce=plan["nonce"],
                 round=plan["round"],
                 run=run,
+                server=port,
                 t1=now(),
                 **more,
             )
@@ -166,6 +167,11 @@ class Servers:
                 "* * * * * *",
                 dict(nonce=None, round=0, got=[], steps=["charge", "stock"] * n),
             )
+        for prefix, n in itertools.product(PREFIXES * c.shape["versions"], range(2)):
+            url = f"http://{HOST}:{8000 + n}/"
+            workflow.register(
+                caller.sdk, prefix, url, call_timeout=3, concurrency=16, version=str(n), share=33
+            )
         workflow.set_limit(caller.sdk, "xw/", "bank", concurrency=3)
 
     def start(self, n):
@@ -256,6 +262,9 @@ def run(c, seed, shared):
             actions = (
                 signals + rng.sample(signals, len(signals) // 2) + [("cancel", None)] * (rng.random() < 0.25)
             )
+            actions += [("move", rng.choice("01")), ("share", rng.choice("01"))] * (
+                c.shape["versions"] and rng.random() < 0.4
+            )
             rng.shuffle(actions)
             actions.insert(rng.choice([0, 0, 0, 1]), ("start", None))
             actions.insert(rng.randrange(len(actions) + 1), ("list", None))
@@ -264,6 +273,10 @@ def run(c, seed, shared):
                     surely(what, partial(workflow.start, me.sdk, id, plan), plan=plan)
                 elif what == "list":
                     me.record("flow.list", lambda: [row.id for row in workflow.list(me.sdk, "xw/")])
+                elif what == "move":
+                    surely(what, partial(workflow.move, me.sdk, id, value), to=value)
+                elif what == "share":
+                    surely(what, partial(workflow.set_share, me.sdk, id[:5], value, 100))
                 elif what == "cancel":
                     surely(what, partial(workflow.cancel, me.sdk, id))
                 else:
@@ -328,8 +341,8 @@ def check(c):
     def by_flow(op):
         return group(c.ops["flow." + op], lambda e: e["flow"])
 
-    records, starts, signals, cancels, banks, saws, put_backs = map(
-        by_flow, ("record", "start", "signal", "cancel", "bank", "saw", "put back")
+    records, starts, signals, cancels, banks, saws, put_backs, moves = map(
+        by_flow, ("record", "start", "signal", "cancel", "bank", "saw", "put back", "move")
     )
     for e in c.ops["flow.left"]:
         need(not e["left"], "D1/W2", "workflows didn't end", e)
@@ -407,6 +420,15 @@ def check(c):
                 "runs saw different outcomes",
                 seen,
             )
+        if c.shape["versions"] and starts[flow]:  # A schedule's first workflows may come before the versions.
+            for some in group(banks[flow] + saws[flow], lambda e: e["round"]).values():
+                need(
+                    len({e["server"] for e in some}) == 1 or any(map(may_apply, moves[flow])),
+                    "D20",
+                    "two versions ran one round of a workflow that nobody moved",
+                    some[0],
+                    some[-1],
+                )
         calls = group(banks[flow], lambda e: (e["round"], e["name"]))
         for (_, name), some in calls.items():
             need(len({e["key"] for e in some}) == 1, "W1 (keys)", "a step had two keys", some)
