@@ -96,6 +96,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                   .index = options_.index,
                                   .pages = options_.pages,
                                   .id_grace_records = options_.id_grace_records,
+                                  .cheap_pass_bytes = options_.cheap_pass_bytes,
                                   .chosen_ids_age = options_.chosen_ids_age,
                                   .turn_requests = options_.turn_requests,
                                   .checks_short_paths = true});

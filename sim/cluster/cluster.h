@@ -40,6 +40,7 @@ struct ClusterOptions {
   LogOptions log{.segment_bytes = 64 * kKiB, .recent_bytes = 64 * kKiB, .cache_bytes = 4 * kMiB};
   IndexOptions index{.table_postings = 64, .cache_bytes = 256 * kKiB};
   uint64_t id_grace_records = 1000;
+  uint64_t cheap_pass_bytes = StorageOptions().cheap_pass_bytes;
   size_t turn_requests = StorageOptions().turn_requests;
   // No pages, so that stories about the disk reach the log.
   storage::PageOptions pages{.memory_bytes = 0, .stripe_bytes = 32 * kKiB};

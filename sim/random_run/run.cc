@@ -96,6 +96,7 @@ ClusterOptions draw_cluster(Random& random) {
   if (options.seed / 4 % 4 != 0) draw_pages(options);
   options.id_grace_records = options.seed / 8 % 2 * 20;
   options.turn_requests = 1;
+  if (options.seed % 3 == 0) options.cheap_pass_bytes = 0;
   options.id_window = std::array<Duration, 4>{0s, 50ms, 400ms, 3s}[options.seed / 65536 % 4];
   options.tuning = draw_tuning(random);
   if (options.relays > 1 && options.seed / 16 % 2 == 0) {

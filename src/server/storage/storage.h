@@ -21,7 +21,8 @@ struct StorageOptions {
   // Held records are copied forward only once the log has grown by at least this much since their trim, or
   // has been idle briefly.
   uint64_t id_grace_records = 20'000;
-  Duration chosen_ids_age = 24h;  // As in replica/chosen_ids.h. Zero remembers none.
+  uint64_t cheap_pass_bytes = 32 * kMiB;  // As in trim/pass_plan.h.
+  Duration chosen_ids_age = 24h;          // As in replica/chosen_ids.h. Zero remembers none.
   // While a loop is flooded and has several tenants, each gets about so many requests served in a turn.
   size_t turn_requests = 32;
   // Compares each result of a short path with the general path's. It is costly, and for the simulator.

@@ -43,7 +43,7 @@ void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPostin
 
 void HeldEstimate::poll() {
   const Holds& holds = history_.holds();
-  if (!holds.any()) return set(0);
+  if (!holds.any()) return set(0, {});
   const uint64_t position = context_.log.end_position();
   if (position < due_position_ && holds.copied_forward() < due_copied_forward_ &&
       context_.env.now < due_time_)
@@ -51,14 +51,17 @@ void HeldEstimate::poll() {
   std::vector<Sample> samples;
   Lookup lookup = holds.samples(samples);
   uint64_t bytes = 0;
+  std::vector<PassPlan::Sample> judged;
   // It goes on after a lookup that must wait, so that the next poll finds all of them loaded.
   for (const auto& [tag, seq, size_bytes] : samples) {
     Hold hold;
     lookup = std::max(lookup, history_.hold(tag, hold));
     bytes += hold.state() == HoldState::kHeld && seq >= hold.floor() ? size_bytes : 0;
+    // A released tag is copied too, until a trim has passed its last record.
+    judged.push_back({seq, size_bytes, hold.keeps_records() && seq >= hold.floor()});
   }
   if (lookup != Lookup::kReady) return;
-  set(bytes);
+  set(bytes, std::move(judged));
   due_time_ = context_.env.now + kInterval;
   due_position_ = position + (uint64_t{1} << spacing_bits(context_.log));
   due_copied_forward_ = holds.copied_forward() + 1;

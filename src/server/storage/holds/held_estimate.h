@@ -12,16 +12,20 @@ void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPostin
 class HeldEstimate {
  public:
   HeldEstimate(Context& context, const ReplicaLog& replica_log)
-      : context_(context), history_(context, replica_log) {}
+      : context_(context), shard_(replica_log.shard()), history_(context, replica_log) {}
   HeldEstimate(const HeldEstimate&) = delete;
-  ~HeldEstimate() { set(0); }
+  ~HeldEstimate() { set(0, {}); }
 
   void poll();
 
  private:
-  void set(uint64_t bytes) { context_.held_disk.revise_estimate(std::exchange(bytes_, bytes), bytes); }
+  void set(uint64_t bytes, std::vector<PassPlan::Sample> samples) {
+    context_.held_disk.revise_estimate(std::exchange(bytes_, bytes), bytes);
+    context_.pass_plan.set_samples(shard_, std::move(samples));
+  }
 
   Context& context_;
+  const ShardId shard_;
   TagHistory history_;
   uint64_t bytes_ = 0;
   // It counts again once any of these is reached.

@@ -8,8 +8,14 @@ constexpr size_t kWindowTags = 32;
 constexpr size_t kPagePostings = 256;
 constexpr size_t kPageBytes = 256 * kKiB;
 // The more tags are sorted by their place in the log, the more of their records share a read.
-constexpr size_t kMaxParkedBytes = 4 * kMiB;
-constexpr size_t kLoopGatheredBytes = 32 * kMiB;
+// Each gathering may read the whole stretch again, so a longer log gets more memory. One turn sorts a
+// shard's.
+size_t most_gathered_bytes(const Log& log, size_t shards) {
+  return std::min(std::clamp<uint64_t>(log.stored_bytes() / 16, 32 * kMiB, 256 * kMiB) / shards, 64 * kMiB);
+}
+size_t most_parked_bytes(const Log& log, size_t shards) {
+  return std::max<size_t>(most_gathered_bytes(log, shards) / 2, 4 * kMiB);
+}
 // Appends and fetches wait while a turn copies.
 constexpr size_t kLoopTurnBytes = 128 * kKiB;
 constexpr size_t kCostOfAListedTagBytes = 64;
@@ -73,7 +79,8 @@ void Pass::copy() {
   if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
   if (window_.empty() && gathered_.empty()) {
     const bool was_gathering = std::exchange(records_, nullptr) != nullptr;
-    if (!parked_.empty() && (was_gathering || !has_more_tags() || parked_bytes_ >= kMaxParkedBytes))
+    if (!parked_.empty() &&
+        (was_gathering || !has_more_tags() || parked_bytes_ >= most_parked_bytes(context_.log, loop_shards_)))
       begin_gathering();
     if (!records_ && !has_more_tags()) stage_ = Stage::kFlushing;
   }
@@ -95,7 +102,7 @@ bool Pass::fill_window() {
   for (; window_.size() < kWindowTags && !gathered_.empty(); gathered_.pop_front()) {
     window_.push_back(std::move(gathered_.front()));
   }
-  if (records_ || parked_bytes_ >= kMaxParkedBytes) return !window_.empty();
+  if (records_ || parked_bytes_ >= most_parked_bytes(context_.log, loop_shards_)) return !window_.empty();
   // The tags in the window may still need the page that listed them.
   const size_t earlier = window_.size();
   while (window_.size() < kWindowTags && !turn_is_over() &&
@@ -140,7 +147,7 @@ bool Pass::advance_window() {
 // Tags that began at about one time have their records in one stretch of the log.
 void Pass::begin_gathering() {
   CHECK(!records_ && gathered_.empty() && !is_moving());
-  const size_t most_bytes = kLoopGatheredBytes / loop_shards_;
+  const size_t most_bytes = most_gathered_bytes(context_.log, loop_shards_);
   std::ranges::stable_sort(parked_, std::greater(), [](const auto& parked) { return parked.first; });
   std::vector<Location> locations;
   for (size_t size_bytes = 0; !parked_.empty() && size_bytes < most_bytes; parked_.pop_back()) {

@@ -21,6 +21,7 @@
 #include "server/storage/reads/disk_line.h"
 #include "server/storage/replica/known_owners.h"
 #include "server/storage/replica/stamp.h"
+#include "server/storage/trim/pass_plan.h"
 
 namespace metalog::storage {
 
@@ -119,6 +120,7 @@ struct Context {
   uint64_t id_grace_records = 0;  // These three are as in StorageOptions.
   Duration chosen_ids_age{};
   bool checks_short_paths = false;
+  PassPlan pass_plan;
   Rations rations{log};
   DiskLine disk_line{log};
   BulkReader bulk_reader{log};

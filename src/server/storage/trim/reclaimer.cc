@@ -120,8 +120,8 @@ void Reclaimer::copy_forward(const TruncationPoint& closed) {
   if (!awaited_)
     awaited_ = {state.trims(), replica_log_.ordering().ordered.length, context_.env.now, state.tail()};
   // A damaged held file can't be mended while it keeps tags that the peers have dropped.
-  const bool is_due = has_waited(*awaited_) || context_.log.full() || holds.file().damaged() ||
-                      freed_by_a_peer() >= awaited_->trims.before;
+  const SeqNum goal = std::max(worthwhile_point(*awaited_), freed_by_a_peer());
+  const bool is_due = goal >= awaited_->trims.before || context_.log.full() || holds.file().damaged();
   if (closed.extent.length < awaited_->ordered ||
       (is_due && !forward_copier_.copy_forward_to(awaited_->trims.before))) {
     context_.trims_awaiting_writes.insert(replica_log_.shard());
@@ -129,8 +129,8 @@ void Reclaimer::copy_forward(const TruncationPoint& closed) {
   }
   context_.trims_awaiting_writes.erase(replica_log_.shard());
   if (!is_due) {
-    if (freed_by_a_peer() > holds.copied_forward() && replica_log_.through() >= state.trims().at)
-      forward_copier_.copy_forward_to(freed_by_a_peer());
+    if (goal > holds.copied_forward() && replica_log_.through() >= state.trims().at)
+      forward_copier_.copy_forward_to(goal);
     return;
   }
   copied_ = awaited_->trims.index;
@@ -170,6 +170,13 @@ bool Reclaimer::has_waited(const Awaited& awaited) const {
   if (added < std::max(context_.id_grace_records, kept / 4)) return false;
   return added >= kept || kept < kCheapCopyRecords || !replica_log_.holds().any() ||
          context_.log.stored_bytes() > context_.log.room_bytes() / 2;
+}
+
+SeqNum Reclaimer::worthwhile_point(const Awaited& awaited) const {
+  const Log& log = context_.log;
+  if (!has_waited(awaited)) return {};
+  if (log.stored_bytes() > log.room_bytes() / 2 || !replica_log_.holds().any()) return SeqNum::max();
+  return context_.pass_plan.limit(context_.state().trims().before, log.stored_bytes(), context_.env.now);
 }
 
 uint64_t Reclaimer::spacing(Offset length) const {

@@ -75,6 +75,7 @@ class Reclaimer {
   SeqNum freed_by_a_peer() const;
   void tell_index();
   bool has_waited(const Awaited& awaited) const;
+  SeqNum worthwhile_point(const Awaited& awaited) const;
   uint64_t spacing(Offset length) const;
   void add_truncation_point(const TruncationPoint& truncation_point);
   bool waits_for_backup() const;
