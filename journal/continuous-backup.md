@@ -66,7 +66,8 @@ The plugin only signs and sends. The protocol is in the program, where a scripte
 
 ## Checks
 The random runs crash and pause copiers, run two at once, and have the bucket refuse calls, lose answers and apply changes late. They restore random points, and compare them with the true log.
-Of the first 3,200 seeds, five failed, all through faults of the test: it left a slow bucket slow, and took a late append for unswept data (simulated).
+Of the first 3,200 seeds, five failed, all through faults of the test: it left a slow bucket slow, and took a late append for unswept data (simulated). The next 4,000 passed.
+Twelve rules were taken out in turn. The tests noticed six. The other six each got a story, which fails without its rule.
 
 ## Left to do
 - A standby that keeps restoring, and `metalog promote`.

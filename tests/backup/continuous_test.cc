@@ -117,6 +117,7 @@ TEST_F(Continuous, AppliesAndSweepsAnErasureAtEveryEarlierPoint) {
   for (const auto& [key, content] : unswept) bucket.objects[key] = content;
   expect_exact_point({.time_ms = before});
   EXPECT_EQ(restored("ann", {.time_ms = before}).error, wire::ErrorCode::kTrimmed);
+  EXPECT_EQ(folder().folder().file_with("home of ann"), "") << "in the download";
 }
 
 TEST_F(Continuous, SweepsOnlyOnceInItsInterval) {
@@ -166,6 +167,46 @@ TEST_F(Continuous, ListsNoErasureLaterThanTheDataThatLacksIt) {
   cluster.run_for(5s);
   EXPECT_EQ(report_of(copier).listed_erasures, 0);
   EXPECT_EQ(find()->name().tail, SeqNum());
+}
+
+TEST_F(Continuous, WritesNoPointBeforeItsErasuresAreListed) {
+  add_copier();
+  note("ann");
+  ASSERT_TRUE(catch_up());
+  bucket.faults.refuses_erasures = true;
+  erase("ann");
+  cluster.run_for(1s);
+  EXPECT_EQ(find()->outline().state.erasures().count(), 0);
+}
+
+TEST_F(Continuous, GivesNoPointABaseFromAfterIt) {
+  append("orders", 300);
+  Host& copier = add_copier();
+  const size_t unanswered = cluster.drop({.types = {storage::Pulled::kType}, .to = {&copier}});
+  cluster.run_for(1s);
+  cluster.drop({.from = cluster.hosts(Role::kSequencer), .to = {&copier}});
+  trim(client().tail() + 1);
+  cluster.run_for(20s);
+  cluster.network().remove_filter(unanswered);
+  cluster.run_for(10s);
+  EXPECT_FALSE(find());
+}
+
+TEST_F(Continuous, AppliesAnErasureThatALateCopierListsInTheLifeBefore) {
+  Host& copier = add_copier();
+  note("ann");
+  ASSERT_TRUE(catch_up());
+  bucket.objects[bucket.keys_with("/stream-0/").front()].resize(10);
+  copier.crash();
+  copier.boot();
+  cluster.run_for(2s);
+  ASSERT_EQ(find()->id().life, 2);
+  copier.crash();
+  erase("ann");
+  const State& state = cluster.state();
+  ASSERT_TRUE(put_page(bucket, *backup::read_life(bucket, 1),
+                       {1, state.incarnations(), state.index(), {state.erasures().at(1)}}));
+  EXPECT_EQ(restored("ann").error, wire::ErrorCode::kTrimmed);
 }
 
 TEST_F(Continuous, RefusesAStoreThatIgnoresConditions) {
@@ -378,6 +419,13 @@ TEST_F(ContinuousWithExpiry, StopsGrowingAndKeepsEveryPointOfItsWindow) {
   EXPECT_THAT(restored(cluster.tag_on(0)).records, SizeIs(1));
 }
 
+TEST_F(ContinuousWithExpiry, KeepsTheErasuresThatItHasYetToSweep) {
+  continuous.sweep_interval = 1h;
+  add_copier();
+  work_for(8s);
+  expect_exact_point();
+}
+
 TEST_F(ContinuousWithExpiry, DeletesNothingForAnOutageOrAWrongClock) {
   Host& copier = add_copier();
   work_for(1s);
@@ -491,31 +539,50 @@ TEST_F(ContinuousAfterARestore, OldClusterStopsAndItsLifeExpires) {
   EXPECT_THAT(restored("bob").records, SizeIs(1));
 }
 
-TEST_F(Continuous, BeginsAnewIfCopiedFoldersArePutBack) {
-  Host& copier = add_copier();
-  append("orders", 3);
-  for (const Node& node : cluster.nodes()) node.crash();
-  std::map<Host*, Folder> copies;
-  for (const Role role : {Role::kSequencer, Role::kStorage}) {
-    for (Host* host : cluster.hosts(role)) copies[host] = host->disk().backup();
+class ContinuousAfterFoldersArePutBack : public Continuous {
+ protected:
+  // The first history goes on after the folders are copied.
+  ContinuousAfterFoldersArePutBack() {
+    add_copier();
+    append("orders", 3);
+    CHECK(catch_up());
+    for (const Node& node : cluster.nodes()) node.crash();
+    for (const Node& node : back.nodes()) node.crash();
+    for (const Role role : {Role::kSequencer, Role::kStorage}) {
+      for (Host* host : cluster.hosts(role))
+        back.host_at(host->address()).disk().restore(host->disk().backup());
+    }
+    cluster.power_cycle_all();
   }
-  cluster.power_cycle_all();
+  ~ContinuousAfterFoldersArePutBack() override { copiers.back()->crash(); }
+
+  void back_up_the_second_history() {
+    back.run_for(10ms);
+    for (const Node& node : back.nodes()) node.boot();
+    for (int id = 0; id < 100; ++id)
+      ASSERT_TRUE(back.engine(0).insist(append_of("orders", text("other", id))).ok());
+    add_copier(back);
+    back.run_for(3s);
+    EXPECT_EQ(restored("orders").records.back().id, "other99");
+  }
+
+  SimCluster back{same_shape()};
+};
+
+TEST_F(ContinuousAfterFoldersArePutBack, BeginsAnew) {
   append("orders", 3);
   ASSERT_TRUE(catch_up());
-  copier.crash();
-
-  SimCluster back(same_shape());
-  for (const Node& node : back.nodes()) node.crash();
-  for (const auto& [host, copy] : copies) back.host_at(host->address()).disk().restore(copy);
-  back.run_for(10ms);
-  for (const Node& node : back.nodes()) node.boot();
-  for (int id = 0; id < 5; ++id)
-    ASSERT_TRUE(back.engine(0).insist(append_of("orders", text("other", id))).ok());
-  add_copier(back);
-  back.run_for(3s);
+  back_up_the_second_history();
   EXPECT_EQ(lives(), 2);
-  EXPECT_EQ(restored("orders").records.back().id, "other4");
-  copiers.back()->crash();
+}
+
+TEST_F(ContinuousAfterFoldersArePutBack, FillsNoLostPointWithOtherRecords) {
+  cluster.drop({.types = {storage::Pulled::kType}, .to = {copiers[0]}});
+  append("orders", 3);
+  cluster.run_for(1s);
+  back_up_the_second_history();
+  ASSERT_EQ(lives(), 1);
+  EXPECT_EQ(find({.upto = SeqNum(6)})->name().tail, SeqNum(3));
 }
 
 TEST_F(Continuous, RestoreOfAnEarlyPointPassesTheLaterFences) {

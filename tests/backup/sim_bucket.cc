@@ -38,6 +38,8 @@ Result<backup::Stored> SimBucket::get(const std::string& key, uint64_t first_byt
 }
 
 Status SimBucket::put(const std::string& key, Bytes bytes, const std::string& version) {
+  if (faults.refuses_erasures && key.find("/erasures/") != std::string::npos)
+    return Failure{"it is refused", EIO};
   if (!version.empty() && before_replacing) before_replacing(key);
   return change([=, this, content = std::string(bytes)]() -> Status {
     const auto found = objects.find(key);

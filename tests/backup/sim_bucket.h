@@ -18,6 +18,7 @@ class SimBucket final : public backup::Bucket {
     double lost_answer_chance = 0;  // The change happens, and the call fails.
     double late_chance = 0;         // The call fails, and the change happens during a later one.
     bool ignores_conditions = false;
+    bool refuses_erasures = false;
   };
 
   explicit SimBucket(uint64_t seed) : random_(seed) {}
