@@ -3,19 +3,12 @@
 #include "common/base/check.h"
 
 namespace metalog::storage {
-namespace {
 
-// A page that is loaded mostly gains a record soon.
-constexpr size_t kSpareBytes = 384;
-
-}  // namespace
-
-bool Page::assign(PageHead head) {
+bool Page::assign(PageHead head, std::string buffer) {
   facts = head.facts;
   chunks_ = std::move(head.chunks);
   missing_ = chunks_.size();
-  items_.reserve(head.items.size() + kSpareBytes);
-  items_ = head.items;
+  items_ = std::move(buffer.assign(head.items));
   return find_places();
 }
 
@@ -42,8 +35,6 @@ size_t Page::memory_bytes() const {
 void Page::add(SeqNum seq, uint64_t time_ms, Bytes record) {
   CHECK(seq > facts.cut);
   places_.push_back({seq, static_cast<uint32_t>(items_.size())});
-  const size_t size_bytes = items_.size() + kItemHeaderBytes + record.size();
-  if (size_bytes > items_.capacity()) items_.reserve(size_bytes);
   std::array<char, kItemHeaderBytes> header{};
   store(header.data(), seq.value);
   store(header.data() + sizeof seq, time_ms);

@@ -41,8 +41,9 @@ struct PageHead {
 
 class Page {
  public:
-  // False if the items are malformed, or don't rise.
-  [[nodiscard]] bool assign(PageHead head);
+  // False if the items are malformed, or don't rise. They are copied into `buffer`.
+  [[nodiscard]] bool assign(PageHead head, std::string buffer);
+  std::string take_buffer() && { return std::move(items_); }
   // Of the records that no chunk has.
   PageHead head() const { return {facts, chunks_, items(first_unchunked(), count())}; }
 

@@ -17,6 +17,7 @@ std::optional<Lookup> PageAnswerer::answer(const wire::Fetch& fetch, Loads loads
   if (cached_ == nullptr) return std::nullopt;
   const std::optional<Lookup> lookup = answer_cached(fetch, loads, general, reply);
   if (cached_ == nullptr || lookup == Lookup::kDamaged) return std::nullopt;
+  cached_->has_just_answered = lookup == Lookup::kReady;
   if (lookup == Lookup::kReady) {
     cached_->pinned_until = {};
     cached_->page.facts.unread = 0;

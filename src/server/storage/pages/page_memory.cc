@@ -7,6 +7,7 @@ namespace {
 
 // If all are pinned, a turn shouldn't walk through them.
 constexpr size_t kMostPassedOver = 64;
+constexpr size_t kMostSpareBuffers = 128;
 
 }  // namespace
 
@@ -32,6 +33,23 @@ void PageMemory::make_room(Time now) {
       oldest.shelf.evict(oldest);
     }
   }
+}
+
+std::string PageMemory::new_buffer(size_t size_bytes) {
+  const size_t steps = (size_bytes + kBufferStepBytes - 1) / kBufferStepBytes;
+  std::string buffer;
+  if (steps < spare_buffers_.size() && !spare_buffers_[steps].empty()) {
+    buffer = std::move(spare_buffers_[steps].back());
+    spare_buffers_[steps].pop_back();
+  }
+  buffer.reserve(steps * kBufferStepBytes);
+  return buffer;
+}
+
+void PageMemory::recycle(std::string buffer) {
+  const size_t steps = buffer.capacity() / kBufferStepBytes;
+  if (steps > 0 && steps < spare_buffers_.size() && spare_buffers_[steps].size() < kMostSpareBuffers)
+    spare_buffers_[steps].push_back(std::move(buffer));
 }
 
 void PageMemory::describe(Health& health) const {

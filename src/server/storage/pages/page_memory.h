@@ -17,13 +17,14 @@ struct CachedPage : boost::intrusive::list_base_hook<> {
   Shelf& shelf;
   const uint64_t key;
   Page page;
-  bool has_head = false;  // Until then nothing of the page is known.
-  bool behind = false;    // The tag may have records past the cut.
-  bool dirty = false;     // The files lack some of it.
-  uint64_t vetted = 0;    // None of the first so many erasures covers a record of it.
-  uint64_t ticket = 0;    // Names the reads that are under way.
-  TagKey awaited_for;     // By a fetch.
-  Time pinned_until;      // Whoever had to wait must find it when they look again.
+  bool has_head = false;           // Until then nothing of the page is known.
+  bool behind = false;             // The tag may have records past the cut.
+  bool dirty = false;              // The files lack some of it.
+  bool has_just_answered = false;  // And has gained no record since.
+  uint64_t vetted = 0;             // None of the first so many erasures covers a record of it.
+  uint64_t ticket = 0;             // Names the reads that are under way.
+  TagKey awaited_for;              // By a fetch.
+  Time pinned_until;               // Whoever had to wait must find it when they look again.
   size_t counted_bytes = 0;
 };
 
@@ -47,16 +48,22 @@ class PageMemory {
   void remove(CachedPage& cached);
   // Has the pages that were used longest ago written and removed, until the rest fit.
   void make_room(Time now);
+  // Pages of every size come and go all the time, which the allocator is slow at.
+  std::string new_buffer(size_t size_bytes);
+  void recycle(std::string buffer);
   void describe(Health& health) const;
 
   PageCounters counters;
   size_t running_chores = 0;
 
  private:
+  static constexpr size_t kBufferStepBytes = 512;
+
   const size_t memory_bytes_;
   const size_t recent_bytes_;
   size_t size_bytes_ = 0;
   boost::intrusive::list<CachedPage> by_use_;
+  std::array<std::vector<std::string>, 8> spare_buffers_;  // By their size in steps.
 };
 
 }  // namespace metalog::storage

@@ -29,6 +29,14 @@ Pages::Pages(Context& context, const ReplicaLog& replica_log)
     : parts_(std::make_unique<Parts>(context, replica_log)) {}
 Pages::~Pages() = default;
 
+// A page that has gained a record may belong to a busy tag, and must count as unread unless it is needed.
+bool Pages::comes_first(const TagKey& tag) const {
+  const Parts& parts = *parts_;
+  if (parts.shelf.is_empty() || parts.context.reads_hang) return false;
+  if (const CachedPage* cached = parts.shelf.peek(slot_key(tag))) return cached->has_just_answered;
+  return parts.shelf.is_keeper() && parts.store.find(parts.shard, slot_key(tag));
+}
+
 std::optional<Lookup> Pages::answer(const wire::Fetch& fetch, Loads loads, Answerer& answerer,
                                     wire::FetchReply& reply) {
   Parts& parts = *parts_;
@@ -123,7 +131,10 @@ bool Pages::Parts::add_settled(CachedPage& cached, const TagKey& tag, const Post
 
 void Pages::Parts::fall_behind(uint64_t key, bool has_slot) {
   CachedPage* cached = shelf.peek(key);
-  if (cached != nullptr) cached->behind = true;
+  if (cached != nullptr) {
+    cached->behind = true;
+    cached->has_just_answered = false;
+  }
   if ((has_slot || cached != nullptr) && shelf.is_keeper()) chores.tend(key);
 }
 

@@ -20,6 +20,8 @@ class Pages {
   Pages(Context& context, const ReplicaLog& replica_log);
   ~Pages();
 
+  // Whether the tag is cold, so that a look at the index's memory would most likely be in vain.
+  bool comes_first(const TagKey& tag) const;
   // As Answerer::answer, whose general path fills the page. Nothing if it declines.
   std::optional<Lookup> answer(const wire::Fetch& fetch, Loads loads, Answerer& answerer,
                                wire::FetchReply& reply);

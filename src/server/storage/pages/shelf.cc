@@ -6,6 +6,8 @@ namespace metalog::storage {
 namespace {
 
 constexpr Duration kPinTime = 1s;
+// A page that is loaded mostly gains a record soon.
+constexpr size_t kSpareBytes = 320;
 constexpr size_t kMostRecordBytes = 64 * kKiB;
 constexpr size_t kMostChunkBytes = 128 * kKiB;
 // A page keeps its newest part.
@@ -81,8 +83,9 @@ void Shelf::on_head(CachedPage& cached, PageAddress address, Bytes content) {
   const std::optional<PageSlot> slot = store_.find(shard_, cached.key);
   if (!slot || slot->head != address) return forget(cached.key);
   std::optional<PageHead> head = decode<PageHead>(content);
-  if (!head || slot_key(head->facts.tag) != cached.key || !cached.page.assign(std::move(*head)))
-    return lose(cached);
+  if (!head || slot_key(head->facts.tag) != cached.key) return lose(cached);
+  std::string buffer = memory_.new_buffer(head->items.size() + kSpareBytes);
+  if (!cached.page.assign(std::move(*head), std::move(buffer))) return lose(cached);
   cached.has_head = true;
   cached.behind = slot->behind;
   cached.vetted = context_.purged;
@@ -110,6 +113,9 @@ CachedPage* Shelf::open_chunks(CachedPage& cached, SeqNum after) {
       load->contents[i] = content;
       if (--load->left > 0) return;
       std::string items;
+      size_t size_bytes = waiting.page.items(0, waiting.page.count()).size() + kSpareBytes;
+      for (const std::string& part : load->contents) size_bytes += part.size();
+      items.reserve(size_bytes);
       for (const std::string& part : load->contents) items += part;
       if (!waiting.page.add_missing(std::move(items), load->chunks.size()))
         return waiting.shelf.lose(waiting);
@@ -166,6 +172,7 @@ void Shelf::add(CachedPage& cached, SeqNum seq, uint64_t time_ms, Bytes record) 
     cached.page.restart_after(seq);
   }
   ++cached.page.facts.unread;
+  cached.has_just_answered = false;
   note_change(cached);
 }
 
@@ -238,6 +245,7 @@ void Shelf::forget(uint64_t key) {
   cached_.erase(found);
   if (cached->is_loading()) end_load(*cached);
   memory_.remove(*cached);
+  memory_.recycle(std::move(cached->page).take_buffer());
 }
 
 void Shelf::poll() {
