@@ -64,7 +64,7 @@ bool Chores::run(const Chore& chore) {
 
 bool Chores::run_tending(CachedPage* cached) {
   if (cached->behind && filler_.knows_all_of(cached->page.facts.tag) &&
-      filler_.fill(cached, Loads::kAny, answerer_) == Lookup::kWait)
+      filler_.fill(cached, 0, Loads::kAny, answerer_) == Lookup::kWait)
     return false;
   if (cached != nullptr && is_unread(cached->page)) shelf_.drop(std::exchange(cached, nullptr)->key);
   if (cached == nullptr || !has_many_chunks(cached->page)) return true;

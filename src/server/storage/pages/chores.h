@@ -60,7 +60,5 @@ class Chores {
 
 // A page's head lists its chunks, so they must stay few.
 inline bool has_many_chunks(const Page& page) { return page.chunks().size() >= 24; }
-// A queue's tag gains records for good, but its reads find them in memory.
-inline bool is_unread(const Page& page) { return page.facts.unread >= 256; }
 
 }  // namespace metalog::storage

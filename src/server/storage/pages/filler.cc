@@ -3,9 +3,11 @@
 namespace metalog::storage {
 namespace {
 
-// Each may take a disk read, though the fetch that waits for them may want only the last.
-constexpr uint32_t kMostFilledRecords = 64;
-constexpr uint32_t kMostRecordsAtBirth = 256;
+constexpr uint32_t kMostRecords = 256;
+// Each record that a page lacks may take a disk read. A page is worth so many, and one more for each two that
+// it has.
+constexpr size_t kRecordsWorthFilling = 4;
+constexpr size_t kUsualRecordBytes = 256;
 constexpr uint32_t kMostFetchedBytes = 512 * kKiB;
 
 std::string in_rising_order(Bytes falling) {
@@ -37,11 +39,13 @@ Lookup Filler::fetch_all(const TagKey& tag, SeqNum after, uint32_t most, Loads l
       {.tag = tag, .after = after, .limit = most, .limit_bytes = kMostFetchedBytes}, loads, reply);
 }
 
-Lookup Filler::fill(CachedPage*& cached, Loads loads, Answerer& answerer) {
+Lookup Filler::fill(CachedPage*& cached, size_t wanted_anyway, Loads loads, Answerer& answerer) {
   PageFacts& facts = cached->page.facts;
   CHECK(cached->behind && knows_all_of(facts.tag) && loads != Loads::kNone);
   wire::FetchReply reply;
-  const Lookup lookup = fetch_all(facts.tag, facts.cut, kMostFilledRecords, loads, answerer, reply);
+  const size_t worth = kRecordsWorthFilling + cached->page.chunk_bytes() / kUsualRecordBytes / 2;
+  const auto most = static_cast<uint32_t>(std::min<size_t>(std::max(worth, wanted_anyway), kMostRecords));
+  const Lookup lookup = fetch_all(facts.tag, facts.cut, most, loads, answerer, reply);
   if (lookup == Lookup::kWait) return lookup;
   if (lookup == Lookup::kDamaged || reply.status != wire::FetchStatus::kOk || reply.more ||
       reply.through < facts.cut) {
@@ -81,8 +85,7 @@ Lookup Filler::begin_held(const TagKey& tag, Answerer& answerer) {
   SeqNum after;
   if (hold.has_given_up()) lookup = history_.newest_below(tag, hold, hold.floor(), after);
   wire::FetchReply reply;
-  if (lookup == Lookup::kReady)
-    lookup = fetch_all(tag, after, kMostRecordsAtBirth, Loads::kFew, answerer, reply);
+  if (lookup == Lookup::kReady) lookup = fetch_all(tag, after, kMostRecords, Loads::kFew, answerer, reply);
   if (lookup == Lookup::kWait && answerer.lacks_records()) return Lookup::kReady;
   if (lookup == Lookup::kReady && reply.status == wire::FetchStatus::kOk && !reply.more &&
       !reply.items.empty())

@@ -17,7 +17,8 @@ class Filler {
 
   // Brings a page that is behind up to date. If it is too far behind, it is dropped, and `cached` becomes
   // null.
-  Lookup fill(CachedPage*& cached, Loads loads, Answerer& answerer);
+  // A fetch would read up to `wanted_anyway` of those records without the page.
+  Lookup fill(CachedPage*& cached, size_t wanted_anyway, Loads loads, Answerer& answerer);
   // Afterwards the page says whether its tag is held.
   Lookup find_hold(CachedPage& cached);
   // Begins a held tag's page, unless its records have left memory.

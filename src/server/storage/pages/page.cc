@@ -51,6 +51,12 @@ void Page::restart_after(SeqNum seq) {
   facts.from = facts.cut = seq;
 }
 
+uint32_t Page::chunk_bytes() const {
+  uint32_t sum = 0;
+  for (const PageChunk& chunk : chunks_) sum += chunk.address.size_bytes;
+  return sum;
+}
+
 std::span<const PageChunk> Page::missing_after(SeqNum seq) const {
   const auto missing = std::span(chunks_).first(missing_);
   return {std::ranges::upper_bound(missing, seq, {}, &PageChunk::last), missing.end()};

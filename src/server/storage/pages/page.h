@@ -63,6 +63,7 @@ class Page {
   void restart_after(SeqNum seq);
 
   std::span<const PageChunk> chunks() const { return chunks_; }
+  uint32_t chunk_bytes() const;
   // The chunks that aren't in memory, and that have records past this number.
   std::span<const PageChunk> missing_after(SeqNum seq) const;
   // Takes the content of the last so many that are missing. False as for `assign`.

@@ -41,7 +41,8 @@ std::optional<Lookup> PageAnswerer::answer_cached(const wire::Fetch& fetch, Load
   if (facts.tag != fetch.tag || (!fetch.backward && fetch.after < facts.from)) return std::nullopt;
   if (cached_->behind) {
     if (loads == Loads::kNone) return std::nullopt;
-    if (const Lookup lookup = filler_.fill(cached_, loads, *general);
+    if (const Lookup lookup =
+            filler_.fill(cached_, fetch.after <= facts.cut ? fetch.limit : 0, loads, *general);
         lookup != Lookup::kReady || cached_ == nullptr)
       return lookup;
   }

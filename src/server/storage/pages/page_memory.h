@@ -17,7 +17,7 @@ struct CachedPage : boost::intrusive::list_base_hook<> {
   Shelf& shelf;
   const uint64_t key;
   Page page;
-  bool has_head = false;           // Until then nothing of the page is known.
+  bool has_head = false;           // Until then it has only the records that have settled meanwhile.
   bool behind = false;             // The tag may have records past the cut.
   bool dirty = false;              // The files lack some of it.
   bool has_just_answered = false;  // And has gained no record since.
@@ -55,6 +55,7 @@ class PageMemory {
 
   PageCounters counters;
   size_t running_chores = 0;
+  size_t loading_heads = 0;
 
  private:
   static constexpr size_t kBufferStepBytes = 512;

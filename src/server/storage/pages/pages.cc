@@ -5,10 +5,20 @@
 #include "server/storage/pages/page_answerer.h"
 
 namespace metalog::storage {
+namespace {
+
+// How many heads a loop may be loading when it starts one for an append. Fetches would wait behind them.
+constexpr size_t kMostLoadingHeads = 2048;
+constexpr size_t kMostLoadingHeadsBesideFetches = 256;
+
+}  // namespace
 
 struct Pages::Parts {
   Parts(Context& loop_context, const ReplicaLog& log) : context(loop_context), replica_log(log) {}
 
+  // An append that no fetch came before finds its page on the disk. If that is loaded at once, the record can
+  // wait for it in memory.
+  CachedPage* open_for_append(uint64_t key);
   // False if the page must be filled instead.
   bool add_settled(CachedPage& cached, const TagKey& tag, const Posting& posting);
   void fall_behind(uint64_t key, bool has_slot);
@@ -119,14 +129,22 @@ void Pages::on_loaded(std::function<void(const TagKey&)> listener) {
   parts_->shelf.on_loaded = std::move(listener);
 }
 
+CachedPage* Pages::Parts::open_for_append(uint64_t key) {
+  const size_t most = context.disk_line.is_unused() ? kMostLoadingHeads : kMostLoadingHeadsBesideFetches;
+  const std::optional<PageSlot> slot = store.find(shard, key);
+  return slot && !slot->behind && context.page_memory.loading_heads < most ? shelf.open(key) : nullptr;
+}
+
 // A link's record may yet come below this one, and an erasure that is known already may cover it.
 bool Pages::Parts::add_settled(CachedPage& cached, const TagKey& tag, const Posting& posting) {
-  if (cached.behind || posting.seq <= cached.page.facts.cut || replica_log.links().of_tag(tag) != nullptr ||
-      posting.seq <= context.state().erasures().upto())
+  if (!cached.has_head && cached.page.count() == 0) cached.page.facts.tag = tag;
+  if (cached.page.facts.tag != tag || cached.behind || posting.seq <= cached.page.facts.cut ||
+      replica_log.links().of_tag(tag) != nullptr || posting.seq <= context.state().erasures().upto())
     return false;
   const Bytes record = intact_record_in(context.log.read_recent(posting.location));
-  if (!record.empty()) shelf.add(cached, posting.seq, posting.time_ms, record);
-  return !record.empty();
+  if (record.empty() || (!cached.has_head && !shelf.fits(record))) return false;
+  shelf.add(cached, posting.seq, posting.time_ms, record);
+  return true;
 }
 
 void Pages::Parts::fall_behind(uint64_t key, bool has_slot) {
@@ -141,11 +159,13 @@ void Pages::Parts::fall_behind(uint64_t key, bool has_slot) {
 void Pages::on_settled(std::span<const TaggedPosting> postings, Offset by) {
   Parts& parts = *parts_;
   if (!parts.store.is_on()) return;
+  const bool may_open = parts.shelf.is_keeper() && parts.store.has_slots(parts.shard);
   for (const auto& [tag, posting] : postings) {
     const uint64_t key = slot_key(tag);
-    const bool has_slot = parts.store.mark_behind(parts.shard, key, by);
     CachedPage* cached = parts.shelf.peek(key);
-    if (cached == nullptr || cached->page.facts.tag != tag || !parts.add_settled(*cached, tag, posting)) {
+    if (cached == nullptr && may_open) cached = parts.open_for_append(key);
+    const bool has_slot = parts.store.mark_behind(parts.shard, key, by);
+    if (cached == nullptr || !parts.add_settled(*cached, tag, posting)) {
       parts.fall_behind(key, has_slot);
     } else if (is_unread(cached->page)) {
       parts.shelf.drop(key);

@@ -26,16 +26,13 @@ void for_each_home(const Context& context, Bytes items, auto visit) {
   }
 }
 
-uint32_t chunk_bytes_of(const Page& page) {
-  uint32_t sum = 0;
-  for (const PageChunk& chunk : page.chunks()) sum += chunk.address.size_bytes;
-  return sum;
-}
-
 }  // namespace
 
 Shelf::~Shelf() {
-  for (const auto& [key, cached] : cached_) memory_.remove(*cached);
+  for (const auto& [key, cached] : cached_) {
+    memory_.loading_heads -= cached->has_head ? 0 : 1;
+    memory_.remove(*cached);
+  }
 }
 
 bool Shelf::is_keeper() const {
@@ -69,7 +66,11 @@ CachedPage* Shelf::open(uint64_t key) {
   if (!cached_.contains(key)) {
     const std::optional<PageSlot> slot = store_.find(shard_, key);
     if (!slot) return nullptr;
-    add_entry(key).ticket = ++tickets_;
+    CachedPage& added = add_entry(key);
+    added.ticket = ++tickets_;
+    added.behind = slot->behind;
+    added.vetted = context_.purged;
+    ++memory_.loading_heads;
     start_read(key, tickets_, slot->head, [address = slot->head](CachedPage& cached, Bytes content) {
       cached.shelf.on_head(cached, address, content);
     });
@@ -78,18 +79,26 @@ CachedPage* Shelf::open(uint64_t key) {
   return cached != nullptr && cached->is_loading() ? cached : find(key);
 }
 
-// The slot says whether the tag has gained a record, also during the read.
 void Shelf::on_head(CachedPage& cached, PageAddress address, Bytes content) {
   const std::optional<PageSlot> slot = store_.find(shard_, cached.key);
   if (!slot || slot->head != address) return forget(cached.key);
   std::optional<PageHead> head = decode<PageHead>(content);
   if (!head || slot_key(head->facts.tag) != cached.key) return lose(cached);
-  std::string buffer = memory_.new_buffer(head->items.size() + kSpareBytes);
-  if (!cached.page.assign(std::move(*head), std::move(buffer))) return lose(cached);
+  Page gained = std::exchange(cached.page, {});
+  Bytes items = gained.items(0, gained.count());
+  std::string buffer = memory_.new_buffer(head->items.size() + std::max(items.size(), kSpareBytes));
+  Page& page = cached.page;
+  if (!page.assign(std::move(*head), std::move(buffer))) return lose(cached);
   cached.has_head = true;
-  cached.behind = slot->behind;
-  cached.vetted = context_.purged;
+  --memory_.loading_heads;
+  if (gained.count() > 0 && (gained.facts.tag != page.facts.tag || gained.seq(0) <= page.facts.cut)) {
+    cached.behind = true;
+  } else {
+    for (Item item; take_item(items, item);) page.add(item.seq, item.time_ms, item.record.bytes);
+    page.facts.unread += gained.facts.unread;
+  }
   end_load(cached);
+  if (is_unread(page)) drop(cached.key);
 }
 
 CachedPage* Shelf::open_chunks(CachedPage& cached, SeqNum after) {
@@ -164,8 +173,13 @@ CachedPage& Shelf::begin(const TagKey& tag, SeqNum from, SeqNum cut, Bytes items
   return cached;
 }
 
+bool Shelf::fits(Bytes record) const {
+  return record.size() <= std::min(kMostRecordBytes, store_.most_content_bytes() / 2);
+}
+
 void Shelf::add(CachedPage& cached, SeqNum seq, uint64_t time_ms, Bytes record) {
-  if (record.size() <= std::min(kMostRecordBytes, store_.most_content_bytes() / 2)) {
+  CHECK(cached.has_head || fits(record));
+  if (fits(record)) {
     cached.page.add(seq, time_ms, record);
   } else {
     if (cached.is_loading()) end_load(cached);
@@ -216,7 +230,7 @@ void Shelf::write(CachedPage& cached, PageStream stream) {
   if (!is_keeper() || !vet(cached) || !write_chunks(page)) return;
   while (!page.chunks().empty() &&
          (page.chunks().front().last <= page.facts.from || page.chunks().size() > kMostChunks ||
-          chunk_bytes_of(page) > kMostPageBytes))
+          page.chunk_bytes() > kMostPageBytes))
     page.drop_oldest_chunk();
   const PageHead head = page.head();
   content_.clear();
@@ -224,7 +238,7 @@ void Shelf::write(CachedPage& cached, PageStream stream) {
   const std::optional<PageAddress> address = append(stream, content_.view(), head.items);
   if (!address) return;
   const uint32_t oldest_file = head.chunks.empty() ? 0 : head.chunks.front().address.file;
-  store_.set(shard_, cached.key, {*address, oldest_file, chunk_bytes_of(page), cached.behind});
+  store_.set(shard_, cached.key, {*address, oldest_file, page.chunk_bytes(), cached.behind});
 }
 
 void Shelf::evict(CachedPage& cached) {
@@ -244,6 +258,7 @@ void Shelf::forget(uint64_t key) {
   const std::unique_ptr<CachedPage> cached = std::move(found->second);
   cached_.erase(found);
   if (cached->is_loading()) end_load(*cached);
+  memory_.loading_heads -= cached->has_head ? 0 : 1;
   memory_.remove(*cached);
   memory_.recycle(std::move(cached->page).take_buffer());
 }

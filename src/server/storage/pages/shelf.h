@@ -14,6 +14,9 @@ namespace metalog::storage {
 // What the table has of a tag. Tags that share it take each other's place, and the page says whose it is.
 inline uint64_t slot_key(const TagKey& tag) { return tag.high; }
 
+// A queue's tag gains records for good, but its reads find them in memory.
+inline bool is_unread(const Page& page) { return page.facts.unread >= 256; }
+
 class Shelf {
  public:
   Shelf(Context& context, ShardId shard) : context_(context), shard_(shard) {}
@@ -40,7 +43,9 @@ class Shelf {
 
   // Replaces the tag's page by one that has these items, which rise and are all its records in (from, cut].
   CachedPage& begin(const TagKey& tag, SeqNum from, SeqNum cut, Bytes items);
-  // Adds a record that no known erasure covers.
+  // If not, a page begins after the record.
+  bool fits(Bytes record) const;
+  // Adds a record that no known erasure covers. One that fits may come while the head is loading.
   void add(CachedPage& cached, SeqNum seq, uint64_t time_ms, Bytes record);
   void note_change(CachedPage& cached);
   void pin(CachedPage& cached) const;
