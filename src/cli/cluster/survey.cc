@@ -62,6 +62,7 @@ Survey Survey::of(const Result<wire::FullStatus>& answer, const LocalCluster* lo
   Survey survey;
   if (answer) {
     survey.cluster = answer->cluster;
+    survey.page_bytes = answer->page_bytes;
     survey.backup = answer->backup;
   } else {
     survey.silence = answer.failure().message;

@@ -35,6 +35,7 @@ struct Survey {
 
   std::string silence;  // Why the sequencers' view is missing. Empty if it is here.
   wire::ClusterStatus cluster;
+  uint64_t page_bytes = 0;
   std::optional<wire::BackupStatus> backup;
   std::optional<Policy> configured;        // In a local cluster's file.
   std::vector<std::string> file_disputes;  // Where that file says what the cluster ignores.

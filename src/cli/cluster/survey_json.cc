@@ -102,6 +102,7 @@ std::string format_json(const Survey& survey) {
       {"trimmed_before", known(cluster.trimmed_before.value)},
       {"held_bytes", known(cluster.additions.held_bytes)},
       {"marker_bytes", known(cluster.additions.marker_bytes)},
+      {"page_bytes", known(survey.page_bytes)},
       {"restore", cluster.supplement.restore ? Json(format_restore_id(*cluster.supplement.restore)) : Json()},
       {"f", known(cluster.f)},
       {"retention", survey.silence.empty()

@@ -154,6 +154,9 @@ std::string format_text(const Survey& survey, bool all_shards) {
       out += text("Left by trims, on all replicas: ", cluster.additions.held_bytes / kKiB,
                   " KiB of held records, ", cluster.additions.marker_bytes / kKiB, " KiB of markers.\n");
     }
+    if (survey.page_bytes > 0)
+      out += text("Tag pages, on all nodes: ", survey.page_bytes / kKiB,
+                  " KiB, which give way as disks fill.\n");
   }
   if (cluster.supplement.domains.size() > 1) out += line_of(cluster.supplement.domains);
   if (survey.backup) out += line_of(*survey.backup);

@@ -12,11 +12,13 @@ struct FullStatus {
   static std::optional<FullStatus> from(Bytes answer) {
     FullStatus status;
     if (!take(answer, status.cluster)) return std::nullopt;
+    if (!answer.empty() && !take(answer, status.page_bytes)) return std::nullopt;
     if (!answer.empty()) status.backup = decode<BackupStatus>(answer);
     return answer.empty() || status.backup ? std::optional(std::move(status)) : std::nullopt;
   }
 
   ClusterStatus cluster;
+  uint64_t page_bytes = 0;  // Of all storage loops' tag pages.
   std::optional<BackupStatus> backup;
 };
 

@@ -110,6 +110,7 @@ struct Warmth {
   Address loop{};
   BootId boot{};
   std::vector<ShardPages> shards;  // Those that have any, or are copying.
+  uint64_t size_bytes = 0;         // Of their files.
 };
 
 // The loop's primaries know of the coming forgetting, and have no pending condition that it would make false.

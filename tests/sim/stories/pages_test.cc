@@ -1,4 +1,5 @@
 // A tag's page spares its cold reads most of the disk, and never changes an answer.
+#include "common/wire/full_status.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -110,6 +111,56 @@ TEST_F(TagPages, LoseAnErasedRecordOfAnotherTag) {
   for (size_t i = 0; i < kWorkflows; ++i) EXPECT_EQ(engine(1).read(flow(i)).records.at(3).id, kErasedId);
   cluster.run_for(2s);
   EXPECT_EQ(cluster.find_on_disks(secret), "");
+}
+
+TEST_F(TagPages, AreWarmAfterAPowerCutOfAllNodes) {
+  run_workflows(20);
+  cluster.run_for(2s);
+  step(0);
+  const Node& warm = cluster.primary(0);
+  cluster.power_cycle_all();
+  cluster.settle();
+  make_primary(0, warm);  // So few pages don't sway the choice.
+  cluster.settle();
+  cluster.run_for(1s);
+  for (size_t i = 0; i < kWorkflows; ++i) EXPECT_LE(disk_reads_to_replay(i), i == 0 ? 8 : 4) << i;
+}
+
+TEST_F(TagPages, FromBeforeAPurgeAreDeletedIfTheyArePutBack) {
+  const std::string secret = "the customer's address";
+  append("customer", "address", {.data = secret, .hold = kHold});
+  run_workflows(3);
+  cluster.run_for(2s);
+  Host& host = cluster.primary(0).host();
+  const Folder old = host.disk().backup();
+  engine(0).erase_and_wait({"customer", cluster.state().tail()});
+  host.crash();
+  for (const auto& [name, inode] : old.files()) {
+    if (name.starts_with("page")) host.disk().put_back({name, inode});
+  }
+  ASSERT_THAT(host.disk().folder().file_with(secret), testing::StartsWith("pages-"));
+  host.boot();
+  cluster.settle();
+  EXPECT_EQ(cluster.find_on_disks(secret), "");
+}
+
+TEST_F(TagPages, ShowInTheStatusAndAreGoneBeforeAnAppendIsRefused) {
+  const auto page_bytes = [&] {
+    return wire::FullStatus::from(engine(0).insist(wire::FullStatus::command()).text)->page_bytes;
+  };
+  run_workflows(20);
+  cluster.run_for(2s);
+  EXPECT_GT(page_bytes(), 20 * kWorkflows * 200);
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.capacity_bytes = host->disk().folder().used_bytes() + 2 * kMiB;
+  cluster.run_for(2s);
+  const AppendOptions large{.data = std::string(10 * kKiB, 'f')};
+  for (size_t i = 0; engine(0).call(append_of("filler", text("large", i), large)).ok(); ++i)
+    cluster.run_for(10ms);
+  for (Host* host : cluster.hosts(Role::kStorage)) EXPECT_EQ(host->metric("storage_page_files"), 0);
+  cluster.run_for(3s);
+  EXPECT_EQ(page_bytes(), 0);
+  for (size_t i = 0; i < kWorkflows; ++i) disk_reads_to_replay(i);
 }
 
 TEST_F(TagPages, OutlastTheirFilesWhileTheirWorkflowSleeps) {

@@ -52,6 +52,15 @@ std::vector<Pin> passed_on(std::vector<Pin> pins, const std::string& from, const
   return pins;
 }
 
+uint64_t page_bytes(const State& state, const Progress& progress) {
+  uint64_t size_bytes = 0;
+  for (const Member& member : state.members()) {
+    for (uint8_t i = 0; member.role == Role::kStorage && i < member.loops; ++i)
+      size_bytes += progress.loop(member.address(i)).page_bytes;
+  }
+  return size_bytes;
+}
+
 }  // namespace
 
 Admin::Admin(Env& env, const AwakeClock& clock, raft::Raft& raft, const Progress& progress,
@@ -178,7 +187,8 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   status.supplement.version = raft_.log().committed().version();
   status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance(), options_.engines);
   std::string result = encoded(status);
-  if (command.version >= wire::kStatusWithBackup && backup_) result += encoded(backup_->status());
+  if (command.version >= wire::kStatusWithBackup)
+    result += encoded(page_bytes(raft_.tip(), progress_)) + (backup_ ? encoded(backup_->status()) : "");
   if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));
   if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
   if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));

@@ -93,8 +93,9 @@ void Progress::on_report(const wire::Report& report, Address relay) {
 
 void Progress::on_warmth(wire::Warmth warmth) {
   const auto found = loops_.find(warmth.loop);
-  if (found != loops_.end() && found->second.boot == warmth.boot)
-    found->second.pages = std::move(warmth.shards);
+  if (found == loops_.end() || found->second.boot != warmth.boot) return;
+  found->second.pages = std::move(warmth.shards);
+  found->second.page_bytes = warmth.size_bytes;
 }
 
 wire::ShardPages Progress::pages(ShardId shard, Address replica) const {

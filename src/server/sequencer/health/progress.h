@@ -39,6 +39,7 @@ struct LoopProgress {
   MetaIndex kept_as_of;
   std::optional<wire::Room> room;
   std::vector<wire::ShardPages> pages;
+  uint64_t page_bytes = 0;
   Time frees_room_until{};          // It deletes the segments of a replica that has left it, a few at a time.
   uint64_t least_stored_bytes = 0;  // Since that replica left.
 };
