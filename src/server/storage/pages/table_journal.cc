@@ -63,7 +63,7 @@ std::map<uint64_t, std::string> list_files(Disk& disk) {
 
 struct TableJournal::Commit {
   Status run(Disk& disk, ClusterId cluster) {
-    const Status status = head.tables.empty() ? Status() : append(disk, cluster);
+    Status status = head.tables.empty() ? Status() : append(disk, cluster);
     if (!status && offset == 0) std::ignore = disk.remove(text(kPrefix, number));
     if (!status || !ends_older_files) return status;
     for (const auto& [other, name] : list_files(disk)) {
