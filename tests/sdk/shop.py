@@ -12,6 +12,7 @@ from local_cluster import LocalCluster
 from metalog import workflow
 from watching import PATIENCE_S, eventually
 
+SDK = Path(metalog.__file__).resolve().parents[1]
 PROGRAMS = (["node", "releases.js"], [sys.executable, "releases.py"])
 
 
@@ -54,7 +55,7 @@ class Shop(contextlib.ExitStack):
             PROGRAMS[language],
             stdin=self._listeners[language],
             cwd=Path(__file__).with_name("drivers"),
-            env=os.environ | {"METALOG_ENDPOINT": self.endpoint},
+            env=os.environ | {"METALOG_ENDPOINT": self.endpoint, "PYTHONPATH": str(SDK)},
         )
 
     def _kill(self, language):
