@@ -7,7 +7,7 @@ It also names a workflow whose last wait the code doesn't reach. A run would let
 It needs the code, so it has no route and no command. The engine could call a deployed version with a dry call, but an SDK of 0.5.0 must then not take that for a real one.
 
 ## Pauses
-By default a failing step was called 27 times in 10 s: four times in each run, and the cluster's backoff began at a tenth of a second too. Now only its first run retries it.
+By default a failing step was called 27 times in 10 s: four times in each run, and the cluster's backoff began at a tenth of a second too. Now only its first run retries it, and one run of that trial made 10 calls.
 
 | where a chosen pause is kept | verdict |
 | --- | --- |
@@ -27,6 +27,8 @@ The metrics by function have new names. Labels on the old ones would have change
 | --- | --- |
 | cancels | A cancel ends the pause of a step that it stops. A plain step waits it out. |
 | limits | A pause gives up the place, and the next call needs a new one. |
+| undos | They get their step's backoff, since they call the same system. |
+| inner steps | The outer function is running, so the run can't suspend. They get no `backoff`, and `RetryAfter` waits like an inner sleep. |
 | `attempts` | The last attempt has no pause. |
 | an operator's retry | It ends a pause, but the next is still twice as long. |
 | checkpoints, restarts, children | They keep the trace. A schedule has none. |

@@ -28,6 +28,14 @@ Canaries take their parts of the hash first, so one whose share grows keeps its 
 
 Each version has its own queues and throttle, so a dead one slows no other. The price is that `concurrency` is for each version. Heartbeats name only prefixes.
 
+## Ten releases
+`tests/sdk/test_releases.py --seconds 4 --rate 100` ran once, on four cores of a busy machine, with three killed functions and two killed engines. These are the times from a signal to the next step's record.
+
+| | calm: p50, p99 | during the releases: p50, p99, most |
+| --- | --- | --- |
+| with versions | 18, 65 ms | 23, 384, 407 ms |
+| with one URL, behind a balancer in Python | 104, 523 ms | 296, 3,637, 3,687 ms |
+
 ## Where this meets other features
 | feature | what happens |
 | --- | --- |

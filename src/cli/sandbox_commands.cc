@@ -86,7 +86,9 @@ Status run(const Flags& flags) {
   std::string dir = std::filesystem::temp_directory_path() / "metalog-sandbox-XXXXXX";
   if (mkdtemp(dir.data()) == nullptr) return system_failure("can't make " + dir);
   std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGCHLD, SIG_DFL);
+  struct sigaction only_ends {};
+  only_ends.sa_flags = SA_NOCLDSTOP;
+  sigaction(SIGCHLD, &only_ends, nullptr);
   Signals signals{SIGTERM, SIGINT, SIGCHLD};
   Sandbox sandbox(dir);
   if (Status started = sandbox.start(*functions); !started) return started;

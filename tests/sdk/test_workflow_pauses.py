@@ -72,8 +72,21 @@ class Pauses(Stories):
         for number in range(1, 11):
             while workflow.show(self.client, id).limit != "dhl":
                 self.assertEqual(self.call(id, "patient")["calls"], [])
-            place = {"admitted": self.client.latest(id).seq, "places": 1, "call": number}
+            *_, note = (it for it in self.client.records(id) if it.id.startswith("workflow/suspend/"))
+            place = {"admitted": note.seq, "places": 1, "call": number}
             self.assertEqual(self.call(id, "patient", fields=place, fails=["book"])["calls"], ["book"])
+
+    @story()
+    def test_an_undo_has_its_steps_backoff(self, id):
+        self.begin_with(id, "patient", {"backoff": [HOUR, HOUR], "undone": True})
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "patient", fails=["book"])["calls"], ["book"])
+        self.assertEqual(len(self.pauses(id)), 1)
+
+    @story()
+    def test_an_inner_step_gets_none(self, id):
+        answer = self.begin_with(id, "patient", {"backoff": [1, 1], "inner": True}, status=500)
+        self.assertIn("give a step a backoff", answer["text"])
 
     @story()
     def test_a_backoff_that_makes_no_sense_calls_nothing(self, id):

@@ -1,5 +1,6 @@
 // The compensations that steps have registered, which run once the workflow's function has thrown.
 import { Cancelled, recordedForm } from "./errors.js";
+import type { Backoff } from "./pauses.js";
 import { isRunning } from "./running-calls.js";
 import type { Done, Step } from "./steps.js";
 import type { Timer } from "./timer.js";
@@ -22,6 +23,7 @@ export interface DueUndo {
   fn: (key: string) => unknown;
   notBefore: Timer | undefined;
   limit: string | undefined;
+  backoffMs: Backoff | undefined;
 }
 
 interface Registered {
@@ -67,6 +69,7 @@ export class Undos {
           fn: withDone(undo, done, step.claims.timeoutMs()),
           notBefore,
           limit: step.limit,
+          backoffMs: step.backoff,
         },
       ];
     });

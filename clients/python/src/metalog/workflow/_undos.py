@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from ._errors import Cancelled, recorded_form
 from ._loop_variables import LoopVariables
+from ._pauses import Backoff
 from ._running_calls import is_running
 from ._steps import Done, Step
 from ._timer import Timer
@@ -29,6 +30,7 @@ class DueUndo(NamedTuple):
     fn: Callable[[str], Any]
     not_before: Timer | None
     limit: str | None
+    backoff: Backoff | None
 
 
 class _Registered(NamedTuple):
@@ -72,6 +74,7 @@ class Undos:
                 _with_done(it.undo, done, it.step.claims.timeout_ms()),
                 None if done.has_value else it.step.open_call(),
                 it.step.limit,
+                it.step.backoff,
             )
             for it, done in undone
         ]
