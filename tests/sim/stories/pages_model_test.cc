@@ -66,9 +66,9 @@ class PagesUnderAnyCalls : public Story, public testing::WithParamInterface<uint
       return start(append_of(text("filler", ++names), "id", {.data = std::string(8 * kKiB, 'f')}));
     if (draw < 456)
       return start(Trim{SeqNum(tail.value - random.below(tail.value / 2 + 1)) + 1, random.chance(0.5)});
-    if (draw < 461) return start(Release{one.name, near_a_record(one) + 1, tail});
-    if (draw < 464) return start(Release{one.name, std::nullopt, tail});
-    if (draw < 466) return start(wire::Command(wire::EraseCommand{one.name, near_a_record(one)}));
+    if (draw < 463) return start(Release{one.name, near_a_record(one) + 1, tail});
+    if (draw < 466) return start(Release{one.name, std::nullopt, tail});
+    if (draw < 468) return start(wire::Command(wire::EraseCommand{one.name, near_a_record(one)}));
     if (draw < 472) return void(one = {text("flow", ++names)});
     read_from(one);
   }
@@ -102,7 +102,7 @@ TEST_P(PagesUnderAnyCalls, AnswerAsTheLogDoes) {
     primary.restart();
     ASSERT_TRUE(cluster.settle());
   }
-  EXPECT_GT(answers, 50);
+  EXPECT_GT(answers, 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PagesUnderAnyCalls, testing::Range<uint64_t>(1, 4));

@@ -20,7 +20,7 @@ class TagPages : public Story {
                        .scrub_bytes_per_second = 0},
                .index = {.table_postings = 256, .cache_bytes = 16 * kKiB},
                .id_grace_records = 0,
-               .pages = {.memory_bytes = 4 * kKiB, .stripe_bytes = 32 * kKiB}}) {}
+               .pages = {.memory_bytes = 12 * kKiB, .stripe_bytes = 32 * kKiB}}) {}
 
   static std::string flow(size_t index) { return text("flow", index); }
   double metric(const std::string& name) { return cluster.primary(0).host().metric(name); }
@@ -97,6 +97,25 @@ TEST_F(TagPages, KeepNothingThatAReleaseHasGivenUp) {
   trim_all();
   for (size_t i = 0; i < 3; ++i) EXPECT_EQ(engine(1).read(flow(i)).error, ErrorCode::kTrimmed);
   disk_reads_of({.tag = flow(1), .after = seqs[1][4]}, {seqs[1].begin() + 5, seqs[1].end()});
+}
+
+// An SDK reads from the beginning, and then backward in ever smaller pages until one doesn't fail.
+TEST_F(TagPages, LeadAResumeToItsCheckpoint) {
+  run_workflows(3);
+  for (size_t i = 0; i < kWorkflows; ++i) {
+    step(i, kHold);
+    ASSERT_TRUE(engine(0).insist(Release{flow(i), seqs[i].back(), seqs[i].back()}).ok());
+  }
+  run_workflows(19);
+  trim_all();
+  for (size_t i = 0; i < kWorkflows; ++i) {
+    const uint64_t before = cluster.primary(0).disk().counts().reads;
+    EXPECT_EQ(engine(1).read(flow(i)).error, ErrorCode::kTrimmed);
+    EXPECT_EQ(engine(1).call(Read{.tag = flow(i), .limit = 32, .backward = true}).error, ErrorCode::kTrimmed);
+    EXPECT_EQ(engine(1).call(Read{.tag = flow(i), .limit = 20, .backward = true}).records.size(), 20);
+    EXPECT_EQ(engine(1).read(flow(i), seqs[i][3] - 1).records.size(), 20);
+    EXPECT_LE(cluster.primary(0).disk().counts().reads - before, 4);
+  }
 }
 
 TEST_F(TagPages, LoseAnErasedRecordOfAnotherTag) {

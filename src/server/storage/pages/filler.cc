@@ -88,15 +88,32 @@ Lookup Filler::begin_held(const TagKey& tag, Answerer& answerer) {
   if (lookup == Lookup::kReady) lookup = fetch_all(tag, after, kMostRecords, Loads::kFew, answerer, reply);
   if (lookup == Lookup::kWait && answerer.lacks_records()) return Lookup::kReady;
   if (lookup == Lookup::kReady && reply.status == wire::FetchStatus::kOk && !reply.more &&
-      !reply.items.empty())
-    note_hold(shelf_.begin(tag, after, reply.through, reply.items), hold);
+      !reply.items.empty()) {
+    CachedPage& cached = shelf_.begin(tag, after, reply.through, reply.items);
+    cached.page.facts.from_is_record |= after != SeqNum();
+    note_hold(cached, hold);
+  }
   return lookup;
+}
+
+// A workflow finds its checkpoint by reads that fail as trimmed. A reader that follows may be told of a
+// forgetting instead.
+void Filler::note_marker(CachedPage& cached, const wire::Fetch& fetch, const wire::FetchReply& reply) {
+  PageFacts& facts = cached.page.facts;
+  if (reply.status != wire::FetchStatus::kTrimmed || fetch.follows || facts.from_is_record ||
+      reply.last_trimmed > facts.from || facts.from >= reply.kept_from || !knows_all_of(fetch.tag))
+    return;
+  facts.begin_after_record(reply.last_trimmed);
+  shelf_.note_change(cached);
 }
 
 void Filler::adopt(const wire::Fetch& fetch, const wire::FetchReply& reply) {
   const uint64_t key = slot_key(fetch.tag);
   CachedPage* old = shelf_.find(key);
-  if (old != nullptr) old->pinned_until = {};
+  if (old != nullptr) {
+    old->pinned_until = {};
+    if (old->page.facts.tag == fetch.tag) note_marker(*old, fetch, reply);
+  }
   if (reply.status != wire::FetchStatus::kOk || reply.items.empty() ||
       reply.items.size() > kMostFetchedBytes || fetch.upto < reply.through ||
       (reply.more && !fetch.backward) || !knows_all_of(fetch.tag) || (old == nullptr && shelf_.has(key)))

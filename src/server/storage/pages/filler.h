@@ -30,6 +30,7 @@ class Filler {
   // The tag's records past `after`. The reply says `more` if there are over `most`.
   Lookup fetch_all(const TagKey& tag, SeqNum after, uint32_t most, Loads loads, Answerer& answerer,
                    wire::FetchReply& reply);
+  void note_marker(CachedPage& cached, const wire::Fetch& fetch, const wire::FetchReply& reply);
   void note_hold(CachedPage& cached, const Hold& hold);
 
   Context& context_;

@@ -48,7 +48,7 @@ void Page::restart_after(SeqNum seq) {
   missing_ = 0;
   items_.clear();
   places_.clear();
-  facts.from = facts.cut = seq;
+  facts.begin_after_record(facts.cut = seq);
 }
 
 uint32_t Page::chunk_bytes() const {
@@ -70,7 +70,7 @@ bool Page::add_missing(std::string items, size_t chunks) {
 }
 
 void Page::drop_oldest_chunk() {
-  facts.from = std::max(facts.from, chunks_.front().last);
+  if (chunks_.front().last > facts.from) facts.begin_after_record(chunks_.front().last);
   chunks_.erase(chunks_.begin());
   if (missing_ > 0) return void(--missing_);
   items_.erase(0, offset(first_after(facts.from)));

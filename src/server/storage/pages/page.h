@@ -15,6 +15,10 @@ namespace metalog::storage {
 
 struct PageFacts {
   bool is_held() const { return floor != SeqNum(); }
+  void begin_after_record(SeqNum seq) {
+    from = seq;
+    from_is_record = true;
+  }
 
   TagKey tag;
   // The page has all the tag's records in (from, cut] that weren't forgotten, and none past `cut`.
@@ -23,8 +27,9 @@ struct PageFacts {
   // As in Hold. Zero unless the tag is known to be held.
   SeqNum floor;
   SeqNum forgotten_before;
-  uint16_t unread = 0;   // The records that it has gained since it last gave an answer.
-  bool is_idle = false;  // It has given none since it was last cleaned.
+  bool from_is_record = false;  // Then it is the marker of a held tag, once it is trimmed.
+  uint16_t unread = 0;          // The records that it has gained since it last gave an answer.
+  bool is_idle = false;         // It has given none since it was last cleaned.
 };
 
 // Its content is items, as an answer has them.

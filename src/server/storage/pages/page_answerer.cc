@@ -38,7 +38,11 @@ std::optional<Lookup> PageAnswerer::answer_cached(const wire::Fetch& fetch, Load
   };
   if (cached_->is_loading()) return await_load();
   const PageFacts& facts = cached_->page.facts;
-  if (facts.tag != fetch.tag || (!fetch.backward && fetch.after < facts.from)) return std::nullopt;
+  const auto knows_range = [&] {
+    return fetch.after >= facts.from ||
+           (facts.from_is_record && facts.from < context_.state().trims().before);
+  };
+  if (facts.tag != fetch.tag || (!fetch.backward && !knows_range())) return std::nullopt;
   if (cached_->behind) {
     if (loads == Loads::kNone) return std::nullopt;
     if (const Lookup lookup =
@@ -57,13 +61,18 @@ std::optional<Lookup> PageAnswerer::answer_cached(const wire::Fetch& fetch, Load
     if (cached_->is_loading()) return await_load();
     selection = select(cached_->page, fetch, snapshot);
   }
-  if (!selection.is_full && fetch.after < facts.from) return std::nullopt;
-  SeqNum kept_from;
-  if (const std::optional<Lookup> lookup = check_kept(fetch, selection, loads, kept_from);
-      lookup != Lookup::kReady)
+  if (!selection.is_full && !knows_range()) return std::nullopt;
+  Kept kept;
+  if (const std::optional<Lookup> lookup = find_kept(fetch, selection, loads, kept); lookup != Lookup::kReady)
     return lookup;
-  if (!copy_items(fetch, selection, reply)) return std::nullopt;
-  reply.kept_from = kept_from;
+  if (kept.marker != SeqNum()) {
+    if (general == nullptr) return std::nullopt;
+    reply.status = wire::FetchStatus::kTrimmed;
+    reply.last_trimmed = kept.marker;
+  } else if (!copy_items(fetch, selection, reply)) {
+    return std::nullopt;
+  }
+  reply.kept_from = kept.from;
 
   Page& page = cached_->page;
   if (page.chunks().size() - page.missing_after({}).size() >= kChunksWorthJoining &&
@@ -83,30 +92,39 @@ PageAnswerer::Selection PageAnswerer::select(const Page& page, const wire::Fetch
 }
 
 // The hold is looked up only if the answer depends on it, and only then does the engine hear of its floor.
-std::optional<Lookup> PageAnswerer::check_kept(const wire::Fetch& fetch, const Selection& selection,
-                                               Loads loads, SeqNum& kept_from) {
+std::optional<Lookup> PageAnswerer::find_kept(const wire::Fetch& fetch, const Selection& selection,
+                                              Loads loads, Kept& kept) {
   const Trims& trims = context_.state().trims();
   Page& page = cached_->page;
+  PageFacts& facts = page.facts;
   // Even a record past the snapshot counts, since it would be the tag's marker.
-  const SeqNum oldest = selection.begin < page.count() ? page.seq(selection.begin) : SeqNum::max();
+  SeqNum oldest = selection.begin < page.count() ? page.seq(selection.begin) : SeqNum::max();
+  const bool reaches_below = !selection.is_full && fetch.after < facts.from;
+  if (reaches_below) oldest = facts.from;
   // As in Answerer::check_forgotten.
   const SeqNum position = fetch.backward && fetch.after == SeqNum() ? fetch.upto : fetch.after;
   const bool may_be_forgotten = fetch.follows && !selection.is_full && position != SeqNum::max() &&
                                 position + 1 < trims.forgotten_before();
-  kept_from = trims.before;
-  if (oldest >= trims.before && !may_be_forgotten) return Lookup::kReady;
+  kept.from = trims.before;
+  if (oldest >= trims.before && !may_be_forgotten && !reaches_below) return Lookup::kReady;
 
-  if (!page.facts.is_held()) {
+  if (!facts.is_held()) {
     if (loads == Loads::kNone) return std::nullopt;
     if (const Lookup lookup = filler_.find_hold(*cached_); lookup != Lookup::kReady) return lookup;
   }
-  PageFacts& facts = page.facts;
-  if (facts.is_held()) kept_from = std::min(facts.floor, kept_from);
-  if (oldest < kept_from) {
-    // If the tag has been forgotten, the general path's answer then makes a new page.
-    facts.from = oldest;
-    return std::nullopt;
+  if (facts.is_held()) kept.from = std::min(facts.floor, kept.from);
+  if (oldest < kept.from) {
+    const size_t trimmed = page.first_after(kept.from - 1);
+    if (trimmed > 0 && page.seq(trimmed - 1) > facts.from) {
+      facts.begin_after_record(page.seq(trimmed - 1));
+      shelf_.note_change(*cached_);
+    }
+    // Any other tag may have been forgotten. The general path's answer then makes a new page.
+    if (!facts.is_held() || facts.from < facts.forgotten_before) return std::nullopt;
+    kept.marker = facts.from;
+    return Lookup::kReady;
   }
+  if (reaches_below) return std::nullopt;
   if (may_be_forgotten && (!facts.is_held() || position + 1 < std::min(facts.floor, facts.forgotten_before)))
     return std::nullopt;
   return Lookup::kReady;

@@ -16,7 +16,8 @@ class PageAnswerer {
            fetch.after < fetch.upto;
   }
 
-  // As Pages::answer. With Loads::kNone it never waits, and needs no `general` path.
+  // As Pages::answer. With Loads::kNone it never waits. If it then has no `general` path, it gives no error
+  // either.
   std::optional<Lookup> answer(const wire::Fetch& fetch, Loads loads, Answerer* general,
                                wire::FetchReply& reply);
 
@@ -28,13 +29,18 @@ class PageAnswerer {
     bool is_full = false;  // Going backward, it has as many as the limit, so nothing below them matters.
   };
 
+  struct Kept {
+    SeqNum from;
+    SeqNum marker;  // Zero unless the range has lost a record.
+  };
+
   static Selection select(const Page& page, const wire::Fetch& fetch, SeqNum snapshot);
   // Goes by `cached_`, which it may replace or drop.
   std::optional<Lookup> answer_cached(const wire::Fetch& fetch, Loads loads, Answerer* general,
                                       wire::FetchReply& reply);
-  // Sets `kept_from`. Nothing if a trim or a forgetting may have taken a record from the range.
-  std::optional<Lookup> check_kept(const wire::Fetch& fetch, const Selection& selection, Loads loads,
-                                   SeqNum& kept_from);
+  // Nothing if the page can't tell what trims and forgettings have taken from the range.
+  std::optional<Lookup> find_kept(const wire::Fetch& fetch, const Selection& selection, Loads loads,
+                                  Kept& kept);
   // False if the first record alone is too large.
   bool copy_items(const wire::Fetch& fetch, const Selection& selection, wire::FetchReply& reply);
 

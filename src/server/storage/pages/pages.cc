@@ -98,7 +98,8 @@ Lookup Pages::Parts::check(const wire::Fetch& fetch, Loads loads, const wire::Fe
     return lookup;
   }
   if (lookup == Lookup::kReady) {
-    CHECK(general.status == wire::FetchStatus::kOk && general.items == items);
+    CHECK(general.status == reply.status && general.last_trimmed == reply.last_trimmed &&
+          general.items == items);
     CHECK(general.more == reply.more || (is_cut_short && fetch.backward));
     CHECK(general.kept_from == reply.kept_from || reply.kept_from == context.state().trims().before ||
           is_cut_short);
