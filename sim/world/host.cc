@@ -240,7 +240,8 @@ void Host::turn() {
   };
   if (actor_) {
     next = std::min(next, env.frames.flush(env.outbox, env.now, send, stop_by_.has_value()));
-    env.queue_delay.end_turn(env.now, env.now + (busy_until_ - world_.now()), inbox_.empty(), next);
+    const Duration used = busy_until_ - world_.now();
+    env.end_turn(env.now, env.now + used, used, inbox_.empty(), next);
     const Frames::Pause pause = env.frames.pause(env.now);
     if (next > env.now && inbox_.empty()) pause_ = {world_.now() + (pause.until - env.now), pause.ended_by};
   } else {

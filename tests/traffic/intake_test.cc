@@ -1,8 +1,9 @@
-// A storage loop's intake, with turns that take as long as the test says.
+// A storage loop's intake, and its share for background work, with turns that take as long as the test says.
 #include "server/storage/intake.h"
 
 #include <gtest/gtest.h>
 
+#include "server/storage/background.h"
 #include "sim/world/world.h"
 
 namespace metalog::storage {
@@ -10,84 +11,136 @@ namespace {
 
 constexpr TenantId kLoud{1};
 constexpr TenantId kQuiet{2};
-constexpr size_t kPart = 32;
+constexpr size_t kTurnRequests = 128;
 
 class IntakeTest : public testing::Test {
  protected:
+  struct Counts {
+    size_t served = 0;
+    size_t marked = 0;
+  };
+
   // Returns how many were deferred.
-  size_t offer(TenantId tenant, size_t count) {
+  size_t offer(TenantId tenant, size_t count, Address engine = Address{1}) {
     const size_t before = intake.deferred();
     for (; count > 0; --count) {
-      const std::string records = text("record ", intake.deferred());
-      intake.defers(Address{1}, wire::ShardAppend{.records = records, .tenant = tenant});
+      const std::string id = text("id ", tenant == kLoud && engine == Address{1} ? loud_offered_++ : 0);
+      wire::Fetch fetch{.route = {.engine = engine}, .id = Bytes(id), .tenant = tenant};
+      if (!intake.defers(engine, fetch)) take(fetch);
     }
     return intake.deferred() - before;
   }
 
-  bool turn(Duration duration = 1ms) {
-    const bool has_more = intake.serve([&](Address /*from*/, const Intake::Request& request) {
-      const auto& append = std::get<wire::ShardAppend>(request);
-      EXPECT_EQ(append.records, text("record ", marks.size()));
-      marks.push_back(append.route.congested);
-    });
-    env.queue_delay.end_turn(env.now, env.now + duration, true, kNever);
-    env.now += duration;
+  bool turn(Duration used = 1ms, Duration length = 1ms) {
+    const bool has_more = intake.serve(
+        [&](Address /*from*/, const Intake::Request& kept) { take(std::get<wire::Fetch>(kept)); });
+    env.end_turn(env.now, env.now + length, used, true, kNever);
+    env.now += length;
     return has_more;
   }
 
-  void congest() {
-    for (int i = 0; i < 3; ++i) turn(10ms);
-  }
+  Counts& counts(TenantId tenant, Address engine = Address{1}) { return counts_[{tenant, engine}]; }
 
   sim::World world{1};
   Env& env = world.add_host("storage", make_address(Role::kStorage, 1)).env();
-  Intake intake{env, kPart};
-  std::vector<bool> marks;  // Of the deferred requests that were served.
+  Intake intake{env, kTurnRequests};
+
+ private:
+  void take(const wire::Fetch& fetch) {
+    Counts& own = counts(fetch.tenant, fetch.route.engine);
+    if (fetch.tenant == kLoud && fetch.route.engine == Address{1}) {
+      EXPECT_EQ(Bytes(fetch.id), text("id ", own.served)) << "a line keeps its order and its texts";
+    }
+    ++own.served;
+    own.marked += fetch.route.congested ? 1 : 0;
+  }
+
+  std::map<std::pair<TenantId, Address>, Counts> counts_;
+  size_t loud_offered_ = 0;
 };
 
-TEST_F(IntakeTest, DefersNothingInCalmOrForALoneTenant) {
-  EXPECT_EQ(offer(kQuiet, 1) + offer(kLoud, 1000), 0);
-  congest();
-  EXPECT_EQ(offer(kDispatcherTenant, 1000) + offer(kLoud, 1000), 0);
-  for (int i = 0; i < 2000; ++i, turn()) offer(kQuiet, 1);
-  EXPECT_EQ(offer(kLoud, 1000), 0);
+TEST_F(IntakeTest, ALoneTenantGetsLongTurnsAndTheDispatchersNeverWait) {
+  EXPECT_EQ(offer(kDispatcherTenant, 10'000) + offer(kLoud, 4 * kTurnRequests), 0);
+  EXPECT_GT(offer(kLoud, kTurnRequests), 0);
 }
 
-TEST_F(IntakeTest, AFloodWaitsInOrderAndIsMarkedWhileAQuietTenantPasses) {
-  congest();
+TEST_F(IntakeTest, AFloodWaitsAndIsMarkedWhileAQuietTenantPasses) {
   offer(kQuiet, 1);
-  ASSERT_EQ(offer(kLoud, 20 * kPart), 19 * kPart);
-  for (size_t turns = 0; turn(); ++turns) {
-    EXPECT_EQ(marks.size(), turns * kPart);
-    EXPECT_EQ(offer(kQuiet, kPart), 0);
+  offer(kLoud, 10 * kTurnRequests);
+  for (size_t served = counts(kLoud).served; turn(); served = counts(kLoud).served) {
+    EXPECT_LE(counts(kLoud).served - served, kTurnRequests / 4 + 1);
+    EXPECT_EQ(offer(kQuiet, 8), 0);
   }
-  ASSERT_EQ(marks.size(), 19 * kPart);
-  EXPECT_FALSE(marks.front());
-  EXPECT_TRUE(marks.back());
+  EXPECT_EQ(counts(kLoud).served, 10 * kTurnRequests);
+  EXPECT_GT(counts(kLoud).marked, 5 * kTurnRequests);
+  EXPECT_EQ(counts(kQuiet).marked, 0);
 }
 
-TEST_F(IntakeTest, BackgroundWorkDoesNotStarveALine) {
-  congest();
+TEST_F(IntakeTest, AWaitForACoreMarksNothingOfASteadyTenant) {
+  for (int i = 0; i < 5000; ++i, turn()) offer(kLoud, 10);
+  offer(kLoud, 40 * kTurnRequests);
+  while (turn(500us, 20ms)) {
+  }
+  EXPECT_EQ(counts(kLoud).marked, 0);
+}
+
+TEST_F(IntakeTest, ATenantsQuietEngineIsNotMarkedForItsLoudOne) {
+  offer(kLoud, 100 * kTurnRequests);
+  while (turn()) offer(kLoud, 4, Address{2});
+  EXPECT_GT(counts(kLoud).marked, 0);
+  EXPECT_EQ(counts(kLoud, Address{2}).marked, 0);
+}
+
+TEST_F(IntakeTest, ASteadyTenantKeepsItsRateBesideTwelveFloods) {
+  constexpr size_t kUsual = kTurnRequests / 2;
+  for (int i = 0; i < 5000; ++i, turn()) offer(kQuiet, kUsual);
+  for (int i = 0; i < 2000; ++i, turn()) {
+    offer(kQuiet, kUsual);
+    for (uint64_t id = 3; id < 15; ++id) offer(TenantId{id}, 8);
+  }
+  EXPECT_GE(counts(kQuiet).served, 6999 * kUsual);
+  EXPECT_EQ(counts(kQuiet).marked, 0);
+  EXPECT_GE(12 * counts(TenantId{3}).served, 2000 * kTurnRequests / 5);
+}
+
+TEST_F(IntakeTest, ATenantPaysForWhatItsRequestsTurnOutToCost) {
   offer(kQuiet, 1);
-  offer(kLoud, 1000);
-  intake.make_up_for(1ms);
+  intake.charge(kLoud, kTurnRequests * kRequestCost);
+  EXPECT_EQ(offer(kLoud, 1), 1);
+  size_t turns = 1;
+  while (turn()) ++turns;
+  EXPECT_GE(turns, 4);
+}
+
+TEST_F(IntakeTest, ALineIsBounded) {
+  offer(kLoud, 100'000);
   turn();
-  EXPECT_EQ(marks.size(), 500);
+  EXPECT_GT(counts(kLoud).served, 50'000);
 }
 
-TEST_F(IntakeTest, DefersNothingOfASteadyTenant) {
-  for (int ms = 0; ms < 3000; ++ms, turn()) env.marks(kLoud, Address{1}, kRequestCost);
-  congest();
-  EXPECT_EQ(offer(kQuiet, 1), 0);
-  EXPECT_EQ(offer(kLoud, 1000), 0);
+// The share of a second that it gives to work which never ends.
+double share_beside(Background::Users users, size_t growth_bytes = 0) {
+  Background background;
+  Duration spent_before{};
+  for (Time now; now < Time(6s); now += 1ms) {
+    if (now == Time(5s)) spent_before = background.spent();
+    background.earn_by_growth(growth_bytes / 1000);
+    background.begin_turn(now, users);
+    if (background.may_work()) background.spend(3ms);
+  }
+  return std::chrono::duration<double>(background.spent() - spent_before) / 1s;
 }
 
-TEST_F(IntakeTest, SlowTurnsKeepNoRequestForLong) {
-  congest();
-  offer(kQuiet, 1);
-  offer(kLoud, 10'000);
-  const Time began = env.now;
-  while (turn(20ms)) ASSERT_LE(env.now - began, 100ms);
+TEST(Background, YieldsOnlyToUsersThatWaitAndNeverAltogether) {
+  EXPECT_GT(share_beside(Background::Users::kAbsent), 1);
+  EXPECT_GT(share_beside(Background::Users::kServed), 1);
+  EXPECT_NEAR(share_beside(Background::Users::kWaiting), 0.1, 0.01);
+}
+
+TEST(Background, LetsACopyGainOnItsLog) {
+  Background copy;
+  copy.spend_on_copy(2 * 100 * kMiB);
+  EXPECT_GT(1s * share_beside(Background::Users::kWaiting, 100 * kMiB), copy.spent());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "common/actor/disk.h"
@@ -9,12 +10,12 @@
 #include "common/actor/outbox.h"
 #include "common/actor/peer_health.h"
 #include "common/actor/queue_delay.h"
-#include "common/actor/tenant_loads.h"
 #include "common/actor/trace.h"
 #include "common/base/random.h"
 #include "common/base/release.h"
 #include "common/base/text.h"
 #include "common/wire/member.h"
+#include "common/wire/tenant.h"
 
 namespace metalog {
 
@@ -22,25 +23,27 @@ namespace wire {
 struct Call;
 }
 
+class TenantShares;
+
 enum class Severity { kDebug, kInfo, kWarning, kError };
 
 class Env {
  public:
-  Env(ClusterId cluster_id, Address address, BootId boot_id, uint64_t seed)
-      : cluster(cluster_id), self(address), boot(boot_id), random(seed) {}
-  virtual ~Env() = default;
+  Env(ClusterId cluster_id, Address address, BootId boot_id, uint64_t seed);
+  virtual ~Env();
 
   template <class T>
   void send(Address to, const T& message) {
     outbox.send(to, message);
   }
 
-  // Whether requests queue here for so long that their engines should send fewer.
+  // Whether messages wait long for this loop, for whatever reason.
   bool is_congested() const { return queue_delay.get() > tuning.tolerable_queue; }
-  // Counts a request, and says whether its sender is among those that should.
-  bool marks(TenantId tenant, Address sender, size_t cost, bool waits_elsewhere = false) {
-    tenant_loads.usual().count(tenant, cost, now);
-    return (is_congested() || waits_elsewhere) && tenant_loads.charge(tenant, sender, cost, now);
+  // Drivers call it after each turn, as in QueueDelay. The turn has `used` so much of a core.
+  void end_turn(Time began, Time ended, Duration used, bool drained, Time next_due) {
+    queue_delay.end_turn(began, ended, drained, next_due);
+    own_delay.end_turn(worked, worked + used, drained, kNever);
+    worked += used;
   }
 
   // Says where a member listens. The first message to one of its loops then opens a connection.
@@ -94,7 +97,10 @@ class Env {
   Frames frames{self, tuning};
   PeerHealth peers{now, tuning};
   QueueDelay queue_delay;
-  TenantLoads tenant_loads;
+  // The loop's own clock, which runs only while it has a core and work.
+  Time worked{};
+  QueueDelay own_delay;  // By that clock.
+  const std::unique_ptr<TenantShares> shares;
   Trace trace;
 };
 

@@ -9,6 +9,9 @@ namespace metalog {
 // A disk that has work and finishes none for so long counts as hung, and its node as one that doesn't work.
 inline constexpr Duration kDiskHangsAfter = 2s;
 
+// Costs are in bytes. A request, a further record and a link each cost as much as so many.
+inline constexpr size_t kRequestCost = 768;
+
 struct Tuning {
   // The timeout for an answer that takes at most `usual`. It doubles with each try that went unanswered.
   Duration timeout(Duration usual, unsigned failures) const {

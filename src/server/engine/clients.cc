@@ -64,6 +64,7 @@ void Clients::note_queued(Address client, Duration wait, bool lacks_memory) {
   if (env_.now < account.period_ends || (wait <= env_.tuning.tolerable_client_queue && !lacks_memory)) return;
   if (account.queued * kArrivalsForEachQueued >= account.arrivals) {
     ++crowded_;
+    env_.shares->note_marked(account.tenant->id, std::min(account.queued, account.arrivals) * kRequestCost);
     const Duration mean = std::min<Duration>(account.queued_for / account.queued, kLongestPause);
     env_.send(client, wire::Crowded{.queued_ms = static_cast<uint16_t>(mean / 1ms)});
   }

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "common/actor/actor.h"
-#include "common/actor/env.h"
+#include "common/actor/tenant_shares.h"
 #include "common/wire/client.h"
 #include "common/wire/watermark.h"
 #include "server/engine/meter.h"
@@ -110,7 +110,7 @@ class Clients {
     latest_request_at_ = env_.now;
     ++latest_account_->arrivals;
     if (latest_account_->tenant->meter != nullptr && !is_within_rate(caller, request_bytes)) return false;
-    if (env_.marks(caller.tenant, caller.client, kRequestCost + request_bytes))
+    if (env_.shares->marks(caller.tenant, caller.client, kRequestCost + request_bytes))
       note_queued(caller.client, env_.queue_delay.get());
     return (!stopping_ && reserve(caller, request_bytes + kRequestOverheadBytes)) || turn_away(caller);
   }

@@ -4,8 +4,9 @@
 //
 // A credit shrinks while nearly all of its answers say that its tenant congests a loop on their way, and
 // grows otherwise: a queue that empties now and then is no overload. Delay alone counts only when it is
-// gross: sending less cures no network that is merely slow. Quick answers to a few requests say nothing about
-// thousands. So, as in TCP's slow start, the number under way at most doubles in each round.
+// gross, and only against a heavy tenant: sending less cures no network that is merely slow. Quick answers to
+// a few requests say nothing about thousands. So, as in TCP's slow start, the number under way at most
+// doubles in each round.
 //
 // What has no credit waits here, where a tenant's clients take turns. A client whose requests wait for long
 // is told to send fewer, and if they wait for much longer, its further ones are refused.
@@ -15,7 +16,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "common/actor/env.h"
+#include "common/actor/tenant_shares.h"
 #include "common/base/round_robin.h"
 #include "server/engine/slots.h"
 
@@ -156,7 +157,7 @@ class Credits {
     const Duration took = env_.now - loan.since;
     const bool sent_least = credit.limit == kLeastCredit && loan.since >= credit.round_began;
     credit.distance = sent_least ? took : std::min(credit.distance, took);
-    return took > 2 * credit.distance + env_.tuning.tolerable_delay;
+    return took > 2 * credit.distance + env_.tuning.tolerable_delay && env_.shares->is_heavy(credit.tenant);
   }
   // Zero if no request waits that there is credit for.
   Token lend_to_next(const LoanOf& loan_of);

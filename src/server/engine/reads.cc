@@ -206,6 +206,8 @@ void Reads::on_reply(const wire::FetchReply& reply) {
   silent_.note_reply(read->shard, reply);
   // A fetch in line for the disk gives its credit back too, or reads from memory would wait behind it.
   credits_.repay(read->loan, reply.route.congested);
+  if (reply.from_disk && reply.route.congested && read->append == 0 && !read->caller.blocking)
+    context_.clients.note_queued(read->caller.client, context_.env.now - read->caller.began);
   if (!context_.router.on_reply(reply, read->tries)) return;
   context_.env.trace.request("fetched", context_.env.self, read->token, context_.env.now);
   if (read->stage == Stage::kFencing) {

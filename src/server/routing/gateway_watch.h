@@ -17,7 +17,7 @@
 namespace metalog {
 
 inline bool shows_no_room(const wire::FetchReply& reply) {
-  return reply.route.congested || reply.status == wire::FetchStatus::kUnavailable;
+  return (reply.route.congested && !reply.from_disk) || reply.status == wire::FetchStatus::kUnavailable;
 }
 
 class GatewayWatch {

@@ -32,8 +32,7 @@ void FetchBatch::serve() {
 void FetchBatch::serve(std::span<Item> group, size_t& answer_bytes) {
   std::array<Fetcher*, kGroupSize> fetchers;
   for (size_t i = 0; i < group.size(); ++i) {
-    wire::Fetch& fetch = group[i].fetch;
-    if (context_.env.marks(fetch.tenant, fetch.route.engine, kRequestCost)) fetch.route.congested = true;
+    const wire::Fetch& fetch = group[i].fetch;
     Replica* replica = scheduler_.find(fetch.shard);
     fetchers[i] = replica != nullptr ? replica->fetcher() : nullptr;
     if (fetchers[i] != nullptr) fetchers[i]->prefetch(fetch);

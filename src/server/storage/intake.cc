@@ -3,63 +3,85 @@
 namespace metalog::storage {
 namespace {
 
-// A flood that is being held back congests only in bursts, and a quiet tenant comes only now and then.
-constexpr Duration kMemory = 1s;
-// A turn has a cost of its own, so a long line gets larger parts.
-constexpr size_t kTurnsForALine = 32;
-// By then an engine would soon take the request for lost.
-constexpr int kLongestWaitInTolerableQueues = 10;
-// About what a request takes, so a line gets as much time as the background does.
-constexpr Duration kBackgroundForARequest = 2us;
+// Long turns are cheaper, and a lone tenant's delay nobody else.
+constexpr double kTurnsOfALoneTenant = 4;
+// A turn has a cost of its own, so the lines together get this part of one, however light their tenants are.
+constexpr double kLeastPartOfTheLines = 0.25;
+// A steady tenant may save its parts for so many turns.
+constexpr int64_t kTurnsOfABurst = 4;
+constexpr int64_t kMostTurnsOfDebt = 4;
+// What a line has beyond this is served at once, and then meets the replicas' own bounds.
+constexpr size_t kMostWaitingCost = 32 * kMiB;
+constexpr uint64_t kIdleTurnsToForget = 4096;
 
 Bytes& text_of(wire::Fetch& fetch) { return fetch.id; }
 Bytes& text_of(wire::ShardAppend& append) { return append.records; }
 
-}  // namespace
-
-bool Intake::keeps(TenantId tenant, Address from, const Request& request) {
-  if (tenant == kDispatcherTenant) return false;
-  Line& line = lines_[tenant];
-  line.used_at = env_.now;
-  if (line.waiting.empty() &&
-      (line.served < turn_requests_ || lines_.size() == 1 || env_.tenant_loads.usual().is_steady(tenant))) {
-    ++line.served;
-    return false;
-  }
-  Waiting& waiting = line.waiting.emplace_back(Waiting{from, env_.now, request});
-  std::visit([&](auto& kept) { text_of(kept) = waiting.text = text_of(kept); }, waiting.request);
-  ++deferred_;
-  return true;
+wire::Route& route_of(Intake::Request& request) {
+  return std::visit([](auto& kept) -> wire::Route& { return kept.route; }, request);
 }
 
-void Intake::make_up_for(Duration background) { extra_requests_ = background / kBackgroundForARequest; }
+}  // namespace
+
+Intake::Line& Intake::turn_to(TenantId tenant) {
+  Line& line = *(latest_ = &lines_[tenant]);
+  if (line.turn == turn_) return line;
+  const TenantShares& shares = *env_.shares;
+  const double turns = shares.has_several_tenants() ? shares.weight(tenant) : kTurnsOfALoneTenant;
+  line.tenant = tenant;
+  line.part = 1 + static_cast<int64_t>(turns * static_cast<double>(turn_cost_));
+  const auto passed =
+      static_cast<int64_t>(std::min(turn_ - std::exchange(line.turn, turn_), kIdleTurnsToForget));
+  const bool may_save = shares.has_several_tenants() && !shares.is_riser(tenant);
+  line.allowance = std::min(line.allowance + passed * line.part, line.part * (may_save ? kTurnsOfABurst : 1));
+  return line;
+}
+
+void Intake::keep(Line& line, Address from, const Request& request, size_t cost) {
+  if (line.waiting_cost == 0) queued_.push_back(&line);
+  line.waiting_cost += cost;
+  const Address engine = std::visit([](const auto& any) { return any.route.engine; }, request);
+  Waiting& waiting = line.waiting[engine].emplace_back(Waiting{from, env_.now, env_.worked, cost, request});
+  std::visit([&](auto& kept) { text_of(kept) = waiting.text = text_of(kept); }, waiting.request);
+  ++deferred_;
+}
+
+void Intake::charge(TenantId tenant, size_t cost) {
+  if (tenant == kDispatcherTenant) return;
+  env_.shares->count(tenant, cost);
+  Line& line = line_of(tenant);
+  const int64_t most_debt = kMostTurnsOfDebt * static_cast<int64_t>(turn_cost_);
+  line.allowance =
+      std::max(line.allowance - static_cast<int64_t>(cost), std::min(line.allowance, -most_debt));
+}
+
+void Intake::serve_next(Line& line, const std::function<void(Address, const Request&)>& take) {
+  line.waiting.serve([&](Address /*engine*/, std::deque<Waiting>& queue) {
+    Waiting& next = queue.front();
+    line.waiting_cost -= next.cost;
+    if (line.allowance > 0) line.allowance -= static_cast<int64_t>(next.cost);
+    if (env_.shares->is_too_long(line.tenant, env_.now - next.since, env_.worked - next.worked)) {
+      if (!std::exchange(route_of(next.request).congested, true))
+        env_.shares->note_marked(line.tenant, next.cost);
+    }
+    take(next.from, next.request);
+    return true;
+  });
+}
 
 bool Intake::serve(const std::function<void(Address, const Request&)>& take) {
-  if (env_.is_congested()) flooded_until_ = env_.now + kMemory;
-  const Duration tolerable = env_.tuning.tolerable_queue;
-  bool has_more = false;
-  for (auto& [tenant, line] : lines_) {
-    const size_t turns = env_.tenant_loads.usual().is_steady(tenant) ? 1 : kTurnsForALine;
-    const size_t part = std::max(turn_requests_, line.waiting.size() / turns) + extra_requests_;
-    for (size_t served = std::exchange(line.served, 0); !line.waiting.empty(); line.waiting.pop_front()) {
-      Waiting& next = line.waiting.front();
-      const Duration waited = env_.now - next.since;
-      if (served++ >= part && waited < kLongestWaitInTolerableQueues * tolerable) break;
-      if (waited > tolerable) {
-        flooded_until_ = env_.now + kMemory;
-        wire::Route& route = std::visit([](auto& kept) -> wire::Route& { return kept.route; }, next.request);
-        route.congested |=
-            env_.tenant_loads.charge(tenant, route.engine, kRequestCost + next.text.size(), env_.now);
-      }
-      take(next.from, next.request);
-    }
-    has_more |= !line.waiting.empty();
-  }
-  std::erase_if(lines_, [&](const auto& item) {
-    return item.second.waiting.empty() && item.second.used_at + kMemory < env_.now;
+  double parts = 0;
+  for (const Line* line : queued_) parts += static_cast<double>(turn_to(line->tenant).part);
+  const double lacking = std::max(kLeastPartOfTheLines * static_cast<double>(turn_cost_) - parts, 0.0);
+  std::erase_if(queued_, [&](Line* line) {
+    line->allowance += static_cast<int64_t>(lacking * static_cast<double>(line->part) / parts);
+    while (line->waiting_cost > (line->allowance > 0 ? 0 : kMostWaitingCost)) serve_next(*line, take);
+    return line->waiting_cost == 0;
   });
-  is_flooded_ = has_more || env_.now < flooded_until_;
-  return has_more;
+  latest_ = nullptr;
+  if (++turn_ % kIdleTurnsToForget == 0)
+    std::erase_if(lines_, [&](const auto& item) { return item.second.turn + kIdleTurnsToForget < turn_; });
+  return !queued_.empty();
 }
 
 }  // namespace metalog::storage

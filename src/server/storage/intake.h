@@ -1,16 +1,17 @@
-// Keeps a flooded loop's turns short while several tenants use it. An append takes several turns of several
-// loops, so a quiet tenant would otherwise wait many times for all that a flood has sent.
+// Lets users' requests into a storage loop's turns. An append takes several turns of several loops, so a
+// quiet tenant would otherwise wait many times for all that a flood has sent. Cuts, reports and replication
+// never wait here.
 //
-// Each tenant gets a bounded part of a turn. The rest of its requests wait here, and are marked as congested
-// if they wait for long. A loop that is calm, or has one tenant, defers nothing. Nor is a steady tenant
-// deferred: short turns cost capacity, which it needs to make up for a stall.
+// Each tenant may bring its weight of a turn's work. The rest waits in its line, where its engines take
+// turns, and a request is marked as congested if it has itself waited for long.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <variant>
 
-#include "common/actor/env.h"
+#include "common/actor/tenant_shares.h"
+#include "common/base/round_robin.h"
 #include "common/wire/shard.h"
 
 namespace metalog::storage {
@@ -19,15 +20,22 @@ class Intake {
  public:
   using Request = std::variant<wire::Fetch, wire::ShardAppend>;
 
-  // `turn_requests`: what a tenant may have served in one turn, unless its line is long.
-  Intake(Env& env, size_t turn_requests) : env_(env), turn_requests_(turn_requests) {}
+  // `turn_requests`: the work that several tenants divide in each turn, in fetches from memory.
+  Intake(Env& env, size_t turn_requests) : env_(env), turn_cost_(turn_requests * kRequestCost) {}
 
-  // If so, it has kept a copy for `serve`.
-  bool defers(Address from, const auto& request) {
-    return is_flooded_ && keeps(request.tenant, from, request);
+  // If so, it has kept a copy for `serve`. It marks the request if the loop is behind by its tenant's fault.
+  bool defers(Address from, auto& request) {
+    if (request.tenant == kDispatcherTenant) return false;
+    const size_t cost = cost_of(request);
+    if (env_.shares->marks(request.tenant, request.route.engine, cost)) request.route.congested = true;
+    Line& line = line_of(request.tenant);
+    if (line.allowance <= 0 || line.waiting_cost > 0) return keep(line, from, request, cost), true;
+    line.allowance -= static_cast<int64_t>(cost);
+    return false;
   }
-  // Background work has taken so long. That lengthens turns, so with fixed parts it would starve the lines.
-  void make_up_for(Duration background);
+  // For work that a request has turned out to cause, such as links, reads of the disk or a large answer. The
+  // tenant's next requests pay for it.
+  void charge(TenantId tenant, size_t cost);
   // Call it once in each turn, after the arrivals. True if it needs another turn at once.
   bool serve(const std::function<void(Address, const Request&)>& take);
   uint64_t deferred() const { return deferred_; }
@@ -36,23 +44,34 @@ class Intake {
   struct Waiting {
     Address from{};
     Time since;
+    Time worked;  // The same, by the loop's own clock.
+    size_t cost = 0;
     Request request;
     std::string text;  // What the request's one view points to.
   };
   struct Line {
-    std::deque<Waiting> waiting;
-    size_t served = 0;  // In this turn.
-    Time used_at;
+    TenantId tenant{};
+    int64_t allowance = 0;
+    int64_t part = 0;   // What each turn adds to that,
+    uint64_t turn = 0;  // and the last turn that has.
+    RoundRobin<Address, std::deque<Waiting>> waiting;
+    size_t waiting_cost = 0;
   };
 
-  [[gnu::noinline]] bool keeps(TenantId tenant, Address from, const Request& request);
+  static size_t cost_of(const wire::Fetch& /*fetch*/) { return kRequestCost; }
+  static size_t cost_of(const wire::ShardAppend& append) { return 2 * kRequestCost + append.records.size(); }
+
+  Line& line_of(TenantId tenant) { return latest_ && latest_->tenant == tenant ? *latest_ : turn_to(tenant); }
+  [[gnu::noinline]] Line& turn_to(TenantId tenant);
+  [[gnu::noinline]] void keep(Line& line, Address from, const Request& request, size_t cost);
+  void serve_next(Line& line, const std::function<void(Address, const Request&)>& take);
 
   Env& env_;
-  const size_t turn_requests_;
-  size_t extra_requests_ = 0;  // For each line, in this turn.
-  bool is_flooded_ = false;
-  Time flooded_until_ = Time::min();
+  const size_t turn_cost_;
   std::map<TenantId, Line> lines_;
+  std::vector<Line*> queued_;  // Those in which requests wait.
+  Line* latest_ = nullptr;     // In this turn.
+  uint64_t turn_ = 1;
   uint64_t deferred_ = 0;
 };
 

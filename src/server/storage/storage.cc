@@ -30,6 +30,7 @@ namespace {
 
 constexpr uint64_t kSegmentsPerCheckpoint = 8;
 constexpr Duration kBusyFor = 200ms;
+constexpr Duration kNoticeableWait = 4ms;
 
 // Then the index has markers and postings of held records that the log can't give again.
 bool is_trimmed(const Log& log) {
@@ -80,6 +81,7 @@ class Storage final : public Actor, private Feed::Listener {
                       return find(shard) != nullptr ? std::optional(find(shard)->page_position())
                                                     : std::nullopt;
                     }),
+        intake_(env, options.turn_requests),
         context_{env,
                  feed_,
                  *log_,
@@ -87,6 +89,7 @@ class Storage final : public Actor, private Feed::Listener {
                  page_memory_,
                  held_disk_,
                  page_store_,
+                 intake_,
                  options.id_grace_records,
                  options.chosen_ids_age,
                  options.checks_short_paths,
@@ -95,8 +98,7 @@ class Storage final : public Actor, private Feed::Listener {
         checkpointer_(context_, anchor_, kSegmentsPerCheckpoint * options.log.segment_bytes,
                       [this] { return save(); }),
         purger_(context_, anchor_, purged),
-        carrier_(env, std::move(carried), std::bind_front(&Storage::pass_on, this)),
-        intake_(env, options.turn_requests) {
+        carrier_(env, std::move(carried), std::bind_front(&Storage::pass_on, this)) {
     index_->on_upcoming([&log = *log_](std::span<const Location> records) { log.prefetch(records); });
   }
 
@@ -211,8 +213,10 @@ class Storage final : public Actor, private Feed::Listener {
                    gateway_.passed());
     health.counter("storage_passed_fetches_total", "Fetches that primaries answered for it, as a gateway.",
                    gateway_.passed_answers());
-    health.counter("storage_deferred_requests_total", "Requests of a flood that waited for other tenants.",
+    health.counter("storage_deferred_requests_total", "Requests that waited for their tenant's turn.",
                    intake_.deferred());
+    health.counter("storage_background_seconds_total", "Time charged for copies and passes.",
+                   context_.background.spent());
     health.counter("storage_fetches_total", "Fetches received.", counters.fetches);
     health.counter("storage_held_fetches_total", "Fetches that waited for a cut or the disk.",
                    counters.fetches_held);
@@ -322,6 +326,7 @@ class Storage final : public Actor, private Feed::Listener {
       return;
     if (Replica* replica = find(message.batch.shard)) replica->on_replicate(message);
     scheduler_.note_progress(message.batch.shard);
+    has_users_ |= !message.batch.entries.empty();
   }
 
   void pass_to_replica(Address from, const Message& message) {
@@ -340,20 +345,21 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   void on_bundle(Address from, const Message& message) {
+    has_users_ = true;
     if (message.type == wire::Fetch::kType && gateway_.serves_rack_of(from)) {
       if (role_of(from) == Role::kRelay) asking_relay_ = from;
       context_.link_router.note_asker(from);
     }
     if (message.type == wire::Fetch::kType) {
-      return fetches_.add(from, message, [&](const wire::Fetch& fetch) {
+      return fetches_.add(from, message, [&](wire::Fetch& fetch) {
         if (is_current(fetch) && find(fetch.shard) != nullptr) return !intake_.defers(from, fetch);
         Fetcher::refuse(context_, from, fetch);
         return false;
       });
     }
-    message.for_each<wire::ShardAppend>([&](const wire::ShardAppend& append) {
+    message.for_each<wire::ShardAppend>([&](wire::ShardAppend append) {
       if (append.primary != env_.self) return gateway_.pass_append(from, append);
-      if (!intake_.defers(from, append)) on_request(from, append);
+      if (find(append.shard) == nullptr || !intake_.defers(from, append)) on_request(from, append);
     });
     if (role_of(from) != Role::kStorage) return;
     message.for_each<wire::ShardAppendReply>([&](const auto& reply) { gateway_.pass_reply(reply); });
@@ -585,20 +591,27 @@ class Storage final : public Actor, private Feed::Listener {
       receive(env_.self, message);
     }
     from_self_.clear();
-    intake_.make_up_for(std::exchange(context_.background_time, {}));
     const bool has_more = intake_.serve([this](Address from, const Intake::Request& deferred) {
       std::visit([&](const auto& request) { on_request(from, request); }, deferred);
     });
     if (has_more) context_.wake_at(env_.now);
+    context_.background.begin_turn(env_.now, users(has_more || context_.disk_line.size() > 0));
     if (report_at_ <= env_.now) scheduler_.wake_all();
     context_.pull_window.poll(log_->durable_position(), env_.now);
     scheduler_.begin_turn();
     fetches_.serve();
     scheduler_.end_turn();
     context_.wake_at(context_.link_router.poll());
-    if (context_.pull_window.has_room()) context_.wake_at(env_.now);
+    if (context_.pull_window.has_room()) context_.wake_at(context_.background.ready_at());
     if (context_.link_line.advance()) context_.wake_at(env_.now);
     if (!context_.disk_line.advance() || !context_.to_self.empty()) context_.wake_at(env_.now);
+  }
+
+  Background::Users users(bool are_in_line) {
+    using Users = Background::Users;
+    const bool have_come = std::exchange(has_users_, false);
+    if (are_in_line || (have_come && env_.queue_delay.get() > kNoticeableWait)) return Users::kWaiting;
+    return have_come ? Users::kServed : Users::kAbsent;
   }
 
   // A report takes the first frame that leaves toward the leader. In a large cluster the leader can take few
@@ -700,6 +713,7 @@ class Storage final : public Actor, private Feed::Listener {
   PageMemory page_memory_;
   HeldDisk held_disk_;
   PageStore page_store_;
+  Intake intake_;
   Context context_;
   Anchor anchor_;
   Witness witness_{env_};
@@ -711,7 +725,6 @@ class Storage final : public Actor, private Feed::Listener {
   std::optional<Leftovers> withheld_;     // Unfit shards that wait alone, with no replica.
   std::optional<Standstill> standstill_;  // Once there is one, the loop only follows the metalog.
   Gateway gateway_{env_};
-  Intake intake_;
   Congestion congestion_{context_};
   std::optional<TailCheck> tail_check_;  // While the log is read-only.
   std::optional<ReadBack> refill_check_;
@@ -731,6 +744,7 @@ class Storage final : public Actor, private Feed::Listener {
   ReturnedFiles returned_files_{env_};
   bool registered_ = false;
   bool leaving_ = false;
+  bool has_users_ = false;  // Requests or their entries have come in this turn.
   bool lacks_room_for_a_copy_ = false;
   std::vector<Hosted> hosted_;
   Scheduler scheduler_{context_};

@@ -23,8 +23,7 @@ struct StorageOptions {
   uint64_t id_grace_records = 20'000;
   uint64_t cheap_pass_bytes = 32 * kMiB;  // As in trim/pass_plan.h.
   Duration chosen_ids_age = 24h;          // As in replica/chosen_ids.h. Zero remembers none.
-  // While a loop is flooded and has several tenants, each gets about so many requests served in a turn.
-  size_t turn_requests = 32;
+  size_t turn_requests = 1024;            // As in intake.h.
   // Compares each result of a short path with the general path's. It is costly, and for the simulator.
   bool checks_short_paths = false;
   bool has_tenants = false;  // Its cluster has tokens.

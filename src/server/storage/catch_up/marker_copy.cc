@@ -85,11 +85,13 @@ MarkerCopy::Stage MarkerCopy::poll() {
                           forgotten_before_);
     return Stage::kDone;
   }
-  if (file.congested()) heard_at_ = context_.env.now;
+  // It asks for no page while the last one is unwritten or unpaid, and the source isn't to blame for that.
+  const bool pauses = file.congested() || (ask_at_ <= heard_at_ && !context_.may_work_in_background());
+  if (pauses) heard_at_ = context_.env.now;
   // On a slow link each repeat brings another page, which delays the next one further.
   const Duration way = context_.env.frames.timeout(source_) + std::min(2 * page_time_, kLongestWay);
   if (context_.due(heard_at_ + kPatience + way)) return Stage::kFailed;
-  if (context_.due(ask_at_) && !file.congested()) {
+  if (context_.due(ask_at_) && !pauses) {
     if (cursor_) {
       context_.send(source_,
                     PullMarkers{shard_, base_.extent.length, *cursor_, {}, ids_after_, base_.max_seq});

@@ -9,6 +9,16 @@ constexpr Duration kPatience = 1s;
 constexpr size_t kMaxPullBytes = 4 * kMiB;
 constexpr uint64_t kMostLagGrowth = 2;
 constexpr size_t kMaxPageIds = 2048;  // Fewer bytes than a full page of markers.
+// A page waits for the background's share only so long, since a quorum may need it.
+constexpr Duration kLongestDelay = 10ms;
+constexpr size_t kLargestUndelayedPageBytes = 64 * kKiB;
+
+bool is_bulk(const PeerService::Request& request) {
+  const auto* pull = std::get_if<Pull>(&request);
+  return pull != nullptr
+             ? pull->limit_bytes > kLargestUndelayedPageBytes
+             : std::holds_alternative<PullMarkers>(request) || std::holds_alternative<PullHeld>(request);
+}
 
 }  // namespace
 
@@ -18,6 +28,11 @@ void PeerService::add(Address from, const Request& request) {
 
 void PeerService::poll() {
   std::erase_if(waiting_, [&](const Waiting& waiting) {
+    if (is_bulk(waiting.request) && !context_.background.may_work() &&
+        !context_.due(waiting.expires - kPatience + kLongestDelay)) {
+      context_.wake_at(context_.background.ready_at());
+      return false;
+    }
     return std::visit([&](const auto& request) { return serve(waiting.from, request); }, waiting.request) ||
            context_.due(waiting.expires);
   });

@@ -27,14 +27,15 @@ size_t PullWindow::size_bytes() const {
                     kMostWindowBytes);
 }
 
-std::optional<uint32_t> PullWindow::take_page(ShardId shard, Time now) {
+std::optional<uint32_t> PullWindow::take_page(ShardId shard, Time now, Claim claim) {
   CHECK(!has_page(shard));
   if (std::ranges::find(waiting_, shard) == waiting_.end()) waiting_.push_back(shard);
-  if (waiting_.front() != shard || used_bytes_ >= size_bytes()) return std::nullopt;
+  const bool is_next = claim == Claim::kUrgent || (claim == Claim::kInTurn && waiting_.front() == shard);
+  if (!is_next || used_bytes_ >= size_bytes()) return std::nullopt;
   // A shard asks for one page at a time, while its last is being synced.
   const size_t part_bytes = size_bytes() / (waiting_.size() + asked_.size() + 1);
   const size_t page_bytes = std::clamp(part_bytes, kLeastPageBytes, kMostPageBytes);
-  waiting_.pop_front();
+  std::erase(waiting_, shard);
   asked_[shard] = {page_bytes, now, grown_bytes_, synced_bytes_};
   used_bytes_ += page_bytes;
   return page_bytes;

@@ -17,8 +17,10 @@ namespace metalog::storage {
 
 class PullWindow {
  public:
+  enum class Claim { kLater, kInTurn, kUrgent };  // The last passes the line.
+
   // Joins the line, unless the shard is in it. Returns the size of the page, once the shard may ask for one.
-  std::optional<uint32_t> take_page(ShardId shard, Time now);
+  std::optional<uint32_t> take_page(ShardId shard, Time now, Claim claim);
   bool has_page(ShardId shard) const { return asked_.contains(shard); }
   // So much of the shard's page has come from `peer`, and is in the log below `position`.
   void on_written(ShardId shard, Address peer, size_t size_bytes, uint64_t position);

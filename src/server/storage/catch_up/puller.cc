@@ -12,6 +12,7 @@ constexpr Duration kReadTime = 40ms;  // For the peer's disk.
 constexpr Duration kKeeperPatience = 3s;
 constexpr uint32_t kMaxDoublings = 5;
 constexpr Duration kNoRoomPause = 20ms;
+constexpr Duration kLongestUsualCut = 100ms;
 // Twice what a primary holds. A follower that hears no cuts would otherwise hold entries without end.
 constexpr uint64_t kMaxUnorderedEntries = 100'000;
 // A long catch-up reads from a follower, to spare the primary.
@@ -83,8 +84,11 @@ void Puller::rely_on(Address keeper) {
 void Puller::on_replicate(const Replicate& message) {
   const Batch& batch = message.batch;
   if (std::pair(batch.epoch, batch.end()) > std::pair(announced_.epoch, announced_.length)) {
-    if (more_ && batch.epoch == announced_.epoch)
-      context_.pull_window.on_growth((batch.end() - announced_.length) * entry_bytes_);
+    if (more_ && batch.epoch == announced_.epoch) {
+      const size_t grown_bytes = (batch.end() - announced_.length) * entry_bytes_;
+      context_.pull_window.on_growth(grown_bytes);
+      context_.background.earn_by_growth(grown_bytes);
+    }
     announced_ = {batch.epoch, batch.end()};
   }
   if (context_.log.congested() && batch.first == replica_log_.end().length)
@@ -225,10 +229,22 @@ void Puller::pull_page() {
     leave_window();
     return pull(end, context_.log.exhausted() ? 0 : kFirstPageBytes);
   }
+  const bool is_urgent = is_awaited();
   const std::optional<uint32_t> page_bytes =
-      context_.pull_window.take_page(replica_log_.shard(), context_.env.now);
+      context_.pull_window.take_page(replica_log_.shard(), context_.env.now,
+                                     is_urgent                           ? PullWindow::Claim::kUrgent
+                                     : context_.may_work_in_background() ? PullWindow::Claim::kInTurn
+                                                                         : PullWindow::Claim::kLater);
   in_line_ = !page_bytes;
   if (page_bytes) pull(end, *page_bytes);
+}
+
+// The shard takes no appends until this replica has caught up: it is the new primary, or a quorum needs it.
+bool Puller::is_awaited() {
+  const ShardState& shard = replica_log_.ordering();
+  const bool has_moved = std::exchange(seen_ordered_, shard.ordered.length) != shard.ordered.length;
+  if (has_moved || announced_.length <= shard.ordered.length) ordered_at_ = context_.env.now;
+  return shard.primary == context_.env.self || context_.env.now > ordered_at_ + kLongestUsualCut;
 }
 
 void Puller::pull(Offset from, uint32_t limit_bytes) {

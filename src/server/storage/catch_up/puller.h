@@ -56,6 +56,7 @@ class Puller {
   void pause_stream(bool is_paused);
   void take_remnant();
   void pull_page();
+  bool is_awaited();
   void pull(Offset from, uint32_t limit_bytes);
 
   Context& context_;
@@ -64,6 +65,8 @@ class Puller {
   EpochOffset announced_;  // The longest log that a primary has shown.
   EpochOffset deferred_;   // The last batch that came while the disk was behind.
   Offset seen_end_;
+  Offset seen_ordered_;
+  Time ordered_at_;  // When no entry was last seen to wait for a cut.
   std::array<Offset, 2> peers_begins_;
   Time stalled_at_ = kNever;
   std::optional<Time> stream_paused_at_;

@@ -26,10 +26,6 @@ bool is_tight(const Context& context) {
   return context.held_disk.free_bytes() < 2 * context.log.reserve_bytes() || context.log.full();
 }
 
-bool is_short_of_room(const Context& context) {
-  return context.held_disk.free_bytes() < context.log.stored_bytes() || context.log.full();
-}
-
 }  // namespace
 
 ForwardCopier::ForwardCopier(Context& context, ReplicaLog& replica_log,

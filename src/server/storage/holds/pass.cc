@@ -1,5 +1,7 @@
 #include "server/storage/holds/pass.h"
 
+#include "server/storage/trim/spare_room.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -46,7 +48,8 @@ Pass::Pass(Context& context, ReplicaLog& replica_log, Goal goal, HeldFile& outpu
 
 Result<Pass::Stage> Pass::poll(uint64_t spare_bytes) {
   CHECK(stage_ != Stage::kDone && stage_ != Stage::kAbandoned);
-  if (stage_ == Stage::kCopying) copy();
+  if (stage_ == Stage::kCopying && (is_urgent() || context_.may_work_in_background()))
+    context_.in_background([&] { copy(); });
   const bool was_congested = output_.congested();
   const bool adds_more = stage_ == Stage::kCopying;
   if (const Status status = output_.poll(spare_bytes, adds_more ? kLeastWriteBytes : 1); !status)
@@ -58,6 +61,12 @@ Result<Pass::Stage> Pass::poll(uint64_t spare_bytes) {
   output_.set_live_bytes(live_bytes_);
   output_.set_tags(stored_tags_);
   return stage_ = Stage::kDone;
+}
+
+// Under a load that never relents, the log would otherwise grow for as long as the disk lasts.
+bool Pass::is_urgent() const {
+  const uint64_t kept = began_through_ + 1 - std::min(holds_.copied_forward(), began_through_);
+  return is_short_of_room(context_) || replica_log_.through() > began_through_ + kept / 2;
 }
 
 void Pass::on_copy(const PulledCopy& copy) {

@@ -91,6 +91,7 @@ class Pass {
   void note_staying(Location chunk);
 
   bool has_more_tags() const { return listed_.cursor || next_listed_ < listed_.tags.size(); }
+  bool is_urgent() const;
   void copy();
   bool turn_is_over() const;
   bool is_gathering();

@@ -7,6 +7,7 @@
 
 #include "server/ordering/feed.h"
 #include "server/ordering/note_tags.h"
+#include "server/storage/background.h"
 #include "server/storage/catch_up/paused_streams.h"
 #include "server/storage/catch_up/pull_window.h"
 #include "server/storage/erase/redaction.h"
@@ -25,6 +26,7 @@
 
 namespace metalog::storage {
 
+class Intake;
 class PageMemory;
 class PageStore;
 
@@ -88,15 +90,16 @@ struct Context {
     return Way::kDirect;
   }
 
-  void note_peers_work(size_t cost) const {
-    if (env.is_congested()) env.tenant_loads.charge_peer(cost, env.now);
+  // Whether work that no user waits for may go on in this turn. If not, asks for a turn when it may.
+  bool may_work_in_background() {
+    if (!background.may_work()) wake_at(background.ready_at());
+    return background.may_work();
   }
-
-  // For work that takes its part of each turn, however few requests the turn serves.
+  // Charges it to that share.
   void in_background(auto work) {
     const Time began = env.read_clock();
     work();
-    background_time += env.read_clock() - began;
+    background.spend(env.read_clock() - began);
   }
 
   // Asks for a turn no later than `time`. It holds for one turn.
@@ -117,6 +120,7 @@ struct Context {
   PageMemory& page_memory;
   HeldDisk& held_disk;
   PageStore& page_store;
+  Intake& intake;
   uint64_t id_grace_records = 0;  // These three are as in StorageOptions.
   Duration chosen_ids_age{};
   bool checks_short_paths = false;
@@ -129,6 +133,7 @@ struct Context {
   LinkStalls link_stalls{feed.state()};
   boost::unordered_flat_map<ShardId, Age>
       newest_linked;  // The append that each home last put a link here for.
+  Background background;
   PullWindow pull_window;
   PausedStreams paused_streams;
   Counters counters;
@@ -139,7 +144,6 @@ struct Context {
   Buffer items;                        // and for the records of one answer.
   std::vector<TaggedPosting> settled_postings;  // Room for those of one batch.
   Time next_turn = kNever;
-  Duration background_time{};  // Since the intake was last served.
   // These shards can free space once they have logged some outcomes, or copied their held records.
   std::set<ShardId> trims_awaiting_writes;
   // How far each shard must copy its held records forward before any more of its log can go.

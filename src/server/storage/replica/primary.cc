@@ -1,5 +1,7 @@
 #include "server/storage/replica/primary.h"
 
+#include "server/storage/intake.h"
+
 namespace metalog::storage {
 namespace {
 
@@ -67,7 +69,11 @@ size_t Primary::announce(size_t limit) {
     replica_log_.holds().file().prefetch(proposal.tag);
     proposal.tenant = arrival.tenant;
     wire::Route& route = arrival.asker.route;
-    route.congested |= env.marks(arrival.tenant, route.engine, cost_of(proposal), congested);
+    const size_t cost = cost_of(proposal);
+    if (congested) route.congested |= env.shares->blames(arrival.tenant, route.engine, cost);
+    // The intake has counted one record without links.
+    if (const size_t counted = kRequestCost + arrival.size_bytes; cost > counted)
+      context_.intake.charge(arrival.tenant, cost - counted);
     arrivals_[announced_++] = arrival;
   }
   return announced_;
@@ -142,7 +148,7 @@ bool Primary::spare(TenantId tenant, size_t cost) {
     spared_cost_ = 0;
     spared_from_ = replica_log_.end().length;
   }
-  if (spared_cost_ >= kMostSparedCost || !context_.env.tenant_loads.is_light(tenant)) return false;
+  if (spared_cost_ >= kMostSparedCost || context_.env.shares->is_heavy(tenant)) return false;
   spared_cost_ += cost;
   return true;
 }

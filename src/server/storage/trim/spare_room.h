@@ -11,6 +11,10 @@ inline uint64_t checkpoint_bytes(const Index& index) {
   return index.unwritten_bytes() + 2 * index.checkpoint_state().size() + kManifestBytes;
 }
 
+inline bool is_short_of_room(const Context& context) {
+  return context.held_disk.free_bytes() < context.log.stored_bytes() || context.log.full();
+}
+
 // What copies of held records must leave free. They come before a trim frees anything, so on a disk that
 // another program has filled they share what the ballast gives up. Each write leaves at least its own size,
 // for the releases and the smaller passes that help if copying doesn't.
