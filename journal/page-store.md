@@ -27,6 +27,26 @@ The design also ended the open stripes at each purge. Under steady erasures that
 
 A purge zeroes every piece that has a record of an erased tag, even a later record. That spares it any knowledge of records.
 
+## Ten million held tags
+This is measured, once, by `bench/deep/many_held.py` on four busy cores. One loop had 9.7 million pages and a log of 1.4 GB.
+
+| | measured |
+| --- | --- |
+| a restart after a kill, until an append is answered | 5.2 s, against 1.1 s without pages |
+| memory for each tag after that, with the index's | 68 bytes, of which the table takes 52 (computed) |
+| the same just after it was filled, with the caches | 133 bytes |
+| files of pages for each tag | 260 bytes |
+| read from the log in the 30 s after a trim of everything | nothing, since [the pass waits](passes-that-wait.md) |
+
+So one replica meets the aims of 10 s and 100 bytes. A cluster has two tables and three indexes, or about 170 bytes for a tag (extrapolated).
+
+- A slot of 24 bytes in place of 32 would need a shorter check, or a rough number for the oldest chunk's file. Neither seemed worth a quarter.
+- The boot loads the journal before it serves, so past twenty million pages for a loop it takes over 10 s. A job could load it while the replicas serve, if the marks were kept meanwhile. But the leader, the successor and the cleaner would all take that table for empty, so it wasn't built.
+
+## Tests
+`RandomPageStores` compares the store with a model under kills, power cuts, flipped bits and old files. It fails if the chain's check, the sweep's sync, the zeroing of unsound bytes or the comparison with the checkpoint is taken out.
+No test has a read that outlasts a sweep, since the simulated disk reads its bytes last.
+
 ## How it meets the rest
 | | rule |
 | --- | --- |

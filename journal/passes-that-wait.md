@@ -9,7 +9,7 @@ So it copied records that were soon released, and read 16 bytes of log for each 
 
 ## The rule
 A pass that would copy less than 32 MiB runs as before, so small logs and their tests see no change. Beyond that, `PassPlan` goes by the samples that already estimate the held bytes. It takes the longest oldest stretch that is at least an eighth of the log, and of which at most an eighth is held.
-That share rises with the garbage, as twice the square of its part of the log. So once half of the log is garbage, a pass may copy as much as it frees. A disk that is half full waits for nothing.
+That share rises with the garbage, as twice the square of its part of the log. So once half of the log is garbage, a pass may copy as much as it frees. A log that is larger than the disk's free room waits for nothing.
 
 The goal is the loop's, and only rises. A segment is freed once all its shards have passed it, and passes that run together share their reads.
 
@@ -44,7 +44,7 @@ All by reasoning.
 | Copy in the log's order. | It is the real cure for the repeated reads. But a pass judges each tag before it copies, so it needs all their postings in memory, or a sort on disk. |
 
 ## Ten million held tags
-A trim of such a log used to read it fifty times, to free nothing. Now no pass begins while it is nearly all held, and its records stay where they are. Once half is garbage, or the disk is half full, that pass still comes, and small records still make it slow.
+A trim of such a log used to read it fifty times, to free nothing. Now no pass begins while it is nearly all held, and its records stay where they are. Once half is garbage, or room is short, that pass still comes, and small records still make it slow.
 
 ## How it meets the rest
 The plan only puts passes off, and nothing but free space waits for one. Erasures purge the log and the held files as before. A replica follows a peer that has freed more, and a damaged held file or a full disk ends the wait. A restart forgets the goal, and finds it again from the samples.

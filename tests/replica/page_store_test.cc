@@ -148,6 +148,7 @@ TEST_F(APageStore, KeepsAllButItsLastSecondThroughAPowerCutThoughTheCheckpointIs
   touch(8, true);
   restart();
   EXPECT_EQ(count_readable(1000), 0) << "they are ahead of the replica";
+  EXPECT_THAT(store->closed_files(kShard), testing::IsEmpty());
   settle();
   const uint64_t reads = host.disk().counts().reads;
   EXPECT_EQ(count_readable(1000), 999);

@@ -210,7 +210,7 @@ uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileState::live_bytes); 
 // Every new hold asks this, and the sums visit every shard's file. So a clear "no" is kept for a moment.
 bool HeldDisk::is_crowded(uint64_t log_bytes) const {
   if (env_.now < roomy_until_) return false;
-  const uint64_t room = free_bytes_ + cached_bytes_ + log_bytes + used_bytes();
+  const uint64_t room = freeable_bytes() + log_bytes + used_bytes();
   const uint64_t limit_bytes = (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
   const uint64_t held_bytes = live_bytes() + uncopied_bytes_;
   if (free_bytes_ != kUnmeasured && held_bytes + kAmpleRoomBytes < limit_bytes)

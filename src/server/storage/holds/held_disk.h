@@ -75,7 +75,8 @@ class HeldDisk {
   uint64_t live_bytes() const;
   // As of a moment ago. Very large until something is held.
   uint64_t free_bytes() const { return free_bytes_; }
-  // As Log::count_as_free, for `is_crowded`.
+  uint64_t freeable_bytes() const { return free_bytes_ + cached_bytes_; }
+  // As Log::count_as_free.
   void count_as_free(uint64_t size_bytes) { cached_bytes_ = size_bytes; }
   // Whether held records, copied or not, take half of the room that they share with the log.
   bool is_crowded(uint64_t log_bytes) const;

@@ -270,6 +270,8 @@ const PendingReads& PageStore::pending_reads() const { return parts_->files.pend
 uint64_t PageStore::loads_finished() const { return parts_->files.loads_finished(); }
 
 std::vector<PageFile> PageStore::closed_files(ShardId shard) const {
+  // A scan would find none of their pages.
+  if (parts_->table(shard) != parts_->usable(shard)) return {};
   return parts_->files.files(shard, true);
 }
 std::vector<PageFile> PageStore::files(ShardId shard) const { return parts_->files.files(shard, false); }

@@ -12,7 +12,7 @@ inline uint64_t checkpoint_bytes(const Index& index) {
 }
 
 inline bool is_short_of_room(const Context& context) {
-  return context.held_disk.free_bytes() < context.log.stored_bytes() || context.log.full();
+  return context.held_disk.freeable_bytes() < context.log.stored_bytes() || context.log.full();
 }
 
 // What copies of held records must leave free. They come before a trim frees anything, so on a disk that
