@@ -69,6 +69,8 @@ The random runs crash and pause copiers, run two at once, and have the bucket re
 Of the first 3,200 seeds, five failed, all through faults of the test: it left a slow bucket slow, and took a late append for unswept data (simulated). The next 4,000 passed.
 Twelve rules were taken out in turn. The tests noticed six. The other six each got a story, which fails without its rule.
 
+A model that wrote none of it followed the manual on three hosts, and made about 150 restores amid erasures, kills and damage. No erased data came back. It found that a damaged page of erasures went unnoticed until the next sweep, while every restore was refused. So the upkeep now reads the unswept pages too.
+
 ## Left to do
 - A standby that keeps restoring, and `metalog promote`.
 - Compression, which needs a new version of the objects.

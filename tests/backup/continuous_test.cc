@@ -264,6 +264,22 @@ TEST_F(Continuous, CopiesAnewWhenAnObjectIsLostOrDamaged) {
   expect_exact_point();
 }
 
+TEST_F(Continuous, CopiesAnewWhenAnUnsweptPageOfErasuresIsLost) {
+  continuous.keep = 800ms;
+  add_copier();
+  for (const char* person : {"ann", "bob", "eve"}) {
+    note(person);
+    erase(person);
+    cluster.run_for(1s);
+  }
+  ASSERT_EQ(lives(), 1);
+  bucket.objects.at("life-1/erasures/" + backup::name_of(2)).back() ^= 1;
+  ASSERT_TRUE(find()->has_lost_erasures());
+  cluster.run_for(2s);
+  EXPECT_EQ(lives(), 2);
+  expect_exact_point();
+}
+
 TEST_F(Continuous, RestoresNothingFromADamagedBucketButWhatIsSound) {
   add_copier();
   append("orders", 5);

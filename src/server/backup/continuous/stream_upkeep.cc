@@ -5,9 +5,13 @@
 namespace metalog::backup {
 namespace {
 
+constexpr size_t kPagesInACheck = 64;
+constexpr const char* kLostErasures = "the backup's list of erasures is damaged";
+
 struct Expired {
   bool has_more = false;
   std::string loss;
+  uint64_t unchecked_erasures = 0;
 };
 
 // The keeper of the points deletes the old ones, so the oldest that is left decides.
@@ -32,6 +36,23 @@ Result<std::string> check_object(Bucket& bucket, const Life& life, uint32_t stre
   const Result<const Head*> newest = reader.newest_head(stream);
   if (!newest) return newest.failure();
   return *newest == nullptr || (*newest)->needed.first_object <= number ? object.failure().message : "";
+}
+
+// Every restore needs the erasures that the stream has yet to sweep. This reads some of their pages, from
+// that of `last` back, and returns where to go on: zero at the end, and `last` itself if that one is lost.
+Result<uint64_t> check_pages(Bucket& bucket, const Life& life, uint32_t stream, uint64_t last) {
+  const auto names = bucket.list(life.erasures_folder(), name_of(last + 1), kPagesInACheck);
+  if (!names) return names.failure();
+  for (const std::string& name : *names) {
+    const Result<ErasurePage> page = read_page(bucket, life, number_in(name).value_or(0));
+    if (!page && !is_missing_or_damaged(page.failure())) return page.failure();
+    if (page && page->first <= last && last <= page->last()) last = page->first - 1;
+  }
+  // It is read afterwards, since a page may expire once it is swept.
+  LifeReader reader(bucket, life);
+  const Result<const Head*> newest = reader.newest_head(stream);
+  if (!newest) return newest.failure();
+  return *newest == nullptr || last <= (*newest)->sweep.swept ? 0 : last;
 }
 
 // Null if the pages lack some.
@@ -67,17 +88,24 @@ bool StreamUpkeep::poll(const Head& written, Sweep& sweep) {
 
 void StreamUpkeep::expire(const Head& written) {
   const uint64_t first = written.needed.first_object;
+  if (unchecked_erasures_ == 0 && written.erasures > written.sweep.swept)
+    unchecked_erasures_ = written.erasures;
   expiry_.start(
       [&bucket = context_.bucket, life = context_.life, stream = stream_, expired_ms = context_.expired_ms(),
+       unchecked = unchecked_erasures_,
        checked = first + context_.env.random.below(written.number + 1 - first)]() -> Result<Expired> {
         const Result<std::string> loss = check_object(bucket, life, stream, checked);
         if (!loss) return loss.failure();
         const Result<bool> has_more = expired_ms ? expire_objects(bucket, life, stream, *expired_ms) : false;
         if (!has_more) return has_more.failure();
-        return Expired{*has_more, *loss};
+        const Result<uint64_t> left =
+            unchecked > 0 ? check_pages(bucket, life, stream, unchecked) : unchecked;
+        if (!left) return left.failure();
+        return Expired{*has_more, unchecked > 0 && *left == unchecked ? kLostErasures : *loss, *left};
       },
       [this](const Expired& expired) {
         if (!expired.loss.empty()) context_.loss = expired.loss;
+        unchecked_erasures_ = expired.unchecked_erasures;
         if (!expired.has_more) expire_at_ = context_.env.now + context_.periods.upkeep;
       });
 }
@@ -89,7 +117,7 @@ void StreamUpkeep::sweep_some(const Sweep& sweep) {
        known = targets_]() -> Result<Swept> {
         const auto targets = known ? known : read_targets(bucket, life, sweep, *state);
         if (!targets) return targets.failure();
-        if (!*targets) return Swept{sweep.cursor, nullptr, "the backup's list of erasures is damaged"};
+        if (!*targets) return Swept{sweep.cursor, nullptr, kLostErasures};
         const auto names =
             bucket.list(life.stream_folder(stream), name_of(sweep.cursor), kObjectsInASweepsStep);
         if (!names) return names.failure();

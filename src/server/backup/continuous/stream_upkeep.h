@@ -1,5 +1,5 @@
 // Looks after a stream's old objects: it deletes those that no point needs, takes erased data out of the
-// others, and reads one of them now and then.
+// others, and checks one of them and some pages now and then.
 #pragma once
 
 #include "server/backup/continuous/context.h"
@@ -34,6 +34,7 @@ class StreamUpkeep {
   const uint32_t stream_;
   Task expiry_{context_.env};
   Time expire_at_ = context_.env.now + context_.periods.upkeep;
+  uint64_t unchecked_erasures_ = 0;  // Their pages are read next.
   Task sweeping_{context_.env};
   std::optional<uint64_t> swept_to_;
   std::shared_ptr<const SweepTargets> targets_;
