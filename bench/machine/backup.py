@@ -8,7 +8,6 @@ disaster  kills the whole cluster, restores it from the store, and compares the 
 import argparse
 import json
 import os
-import shlex
 import statistics
 import subprocess
 import sys
@@ -16,6 +15,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +25,7 @@ from seaweed import Seaweed
 sys.path.append(str(ROOT / "clients/python/src"))
 from metalog import Client
 
-_URL = "s3://backup/log"
+_URLS = (f"s3://backup/{number}" for number in count())
 
 
 @contextmanager
@@ -54,9 +54,8 @@ def _status(cluster: Cluster) -> dict[str, Any]:
 def _cost(options: argparse.Namespace) -> None:
     rates: dict[bool, list[float]] = {False: [], True: []}
     for backs_up in [False, True] * options.turns:
-        up = f"{options.up} --set backup.url={_URL}" if backs_up else options.up
+        up = f"{options.up} --set backup.url={next(_URLS)}" if backs_up else options.up
         with (
-            _store(options),
             fresh_cluster(options.metalog, options.data, up) as cluster,
             ThreadPoolExecutor() as pool,
         ):
@@ -112,13 +111,14 @@ def _work_until_the_end(cluster: Cluster, options: argparse.Namespace) -> list[t
 
 
 def _disaster(options: argparse.Namespace) -> None:
-    up = f"{options.up} --set backup.url={_URL}"
-    with _store(options), fresh_cluster(options.metalog, options.data, up) as lost:
+    url = next(_URLS)
+    up = f"{options.up} --set backup.url={url}"
+    with fresh_cluster(options.metalog, options.data, up) as lost:
         tails = _work_until_the_end(lost, options)
         restored = Cluster(options.metalog, lost.folder / "restored")
         try:
             began = time.monotonic()
-            restored.run(f"restore {_URL} {options.up}")
+            restored.run(f"restore {url} {options.up}")
             restored.run("up")
             took = time.monotonic() - began
             tail = int(restored.run("tail"))
@@ -137,7 +137,7 @@ def _disaster(options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("job", choices=["cost", "disaster"])
+    parser.add_argument("jobs", nargs="+", choices=["cost", "disaster"])
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument(
@@ -145,16 +145,18 @@ def main() -> None:
     )
     parser.add_argument("--most-compared", type=int, default=500_000, help="records")
     parser.add_argument("--up", default="", help="flags of `metalog up`")
-    parser.add_argument("--bench", default="", help="flags of `metalog bench`")
+    parser.add_argument("--bench", default="", help="flags of `metalog bench`, for the cost")
+    parser.add_argument("--rate", type=int, default=100_000, help="steps a second before the disaster")
     parser.add_argument("--store-cores", type=int, default=1)
     parser.add_argument("--store-data", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
     parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="a folder on the disk to use")
     options = parser.parse_args()
-    if options.job == "cost":
-        _cost(options)
-    for _ in range(options.turns if options.job == "disaster" else 0):
-        _disaster(options)
+    with _store(options):
+        if "cost" in options.jobs:
+            _cost(options)
+        for _ in range(options.turns if "disaster" in options.jobs else 0):
+            _disaster(options)
 
 
 if __name__ == "__main__":
