@@ -84,15 +84,8 @@ def _work_until_the_end(cluster: Cluster, options: argparse.Namespace) -> list[t
     """Returns the tail at many moments, of which the last is that of the disaster."""
     nodes = _status(cluster)["nodes"]
     tails: list[tuple[float, int]] = []
-    command = [
-        str(cluster.metalog),
-        "bench",
-        "--dir",
-        str(cluster.folder),
-        *shlex.split(options.bench),
-        "--hold",
-    ]
-    command += ["--trim", str(options.seconds / 3), "--seconds", "1000"]
+    command = [str(cluster.metalog), "bench", "--dir", str(cluster.folder), "--rate", str(options.rate)]
+    command += ["--hold", "--trim", str(options.seconds / 3), "--seconds", "1000"]
     engines = [node["address"] for node in nodes if node["role"] == "engine"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as load, Client(engines) as client:
         try:
