@@ -55,7 +55,7 @@ CachedPage* Shelf::find(uint64_t key) {
 
 template <class Done>
 void Shelf::start_read(uint64_t key, uint64_t ticket, PageAddress address, Done done) {
-  store_.start_read(shard_, address, [self = std::weak_ptr(self_), key, ticket, done](Bytes content) {
+  store_.start_read(shard_, address, [self = std::weak_ptr(self_), key, ticket, done = std::move(done)](Bytes content) {
     const auto shelf = self.lock();
     CachedPage* cached = shelf ? (*shelf)->peek(key) : nullptr;
     if (cached != nullptr && cached->ticket == ticket) done(*cached, content);
