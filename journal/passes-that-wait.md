@@ -30,7 +30,7 @@ bench/deep/passes.py --live 90000 --servers PROGRAM
 
 The retention kept 0.74 GB. The run of 0.5.0 is kinder than its 16, because its passes lagged so far behind that they waited by accident. Larger gatherings weren't measured alone.
 
-**This will grow again with the log.** A stretch of terabytes takes many gatherings, and then each record costs its block. That is 1.7 bytes for each freed at a held share of an eighth, and 3 to 4 at the quarter that the deep job's lifetimes reach (computed).
+**This will grow again with the log.** A stretch of terabytes takes many gatherings, and then each record costs its block. That is 1.7 bytes for each freed at a held share of an eighth, and 3 to 4 at the quarter that the deep job's lifetimes reach. Stretches of 10 to 30 GB are worst, at about 6, since reads there also fill the gaps between records (all computed).
 
 **A short deep run now has few passes or none,** since it ends before any stretch is worth one. Its figures leave out the 1.2 bytes that a longer one would read.
 
@@ -44,7 +44,10 @@ All by reasoning.
 | Copy in the log's order. | It is the real cure for the repeated reads. But a pass judges each tag before it copies, so it needs all their postings in memory, or a sort on disk. |
 
 ## Ten million held tags
-A trim of such a log used to read it fifty times, to free nothing. Now no pass begins while it is nearly all held, and its records stay where they are. Once half is garbage, or room is short, that pass still comes, and small records still make it slow.
+A trim of such a log used to read it fifty times, to free nothing. Now no pass begins while it is nearly all held, and its records stay where they are. Once half is garbage, or room is short, that pass still comes.
+
+With five million such tags it took 50 s, and read their 0.7 GB 33 times (measured once, by `bench/deep/many_held.py --steps 6000000 --garbage --up="--set storage.live=0"`). A tag that waits for its gathering takes three times its record's memory, so there were many gatherings.
+The held files then had 1.6 GB, because each tag's hold is stored too. So that pass freed nothing, and the plan would do better to count a hold's size. Only a copy in the log's order would end the repeated reads.
 
 ## How it meets the rest
 The plan only puts passes off, and nothing but free space waits for one. Erasures purge the log and the held files as before. A replica follows a peer that has freed more, and a damaged held file or a full disk ends the wait. A restart forgets the goal, and finds it again from the samples.
