@@ -39,7 +39,7 @@ def parse() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--seconds", type=float, default=20, help="how long each result must hold")
     add("--live", type=int, default=FULL_SIZE, help="shipments for each loop of a storage node")
-    add("--age-with-reads", action="store_true", help="for servers with a cache that only reads fill")
+    add("--age-without-reads", action="store_true", help="quicker for 0.5.0, whose disks reads don't change")
     add("--up", default="--cores 6", help="flags of `metalog up`, as in --up='--cores 24'")
     add("--bench", default="", help="further flags of `metalog bench`")
     add("--report", type=path, help="a file for all figures, as JSON")
@@ -67,7 +67,7 @@ def main() -> None:
     )
     with scaled_cluster(setup) as rig:
         parts = Parts(rig, arguments.seconds)
-        parts.age("--reads" if arguments.age_with_reads else "")
+        parts.age("" if arguments.age_without_reads else "--reads")
         if {"closed", "rate"} & set(arguments.only):
             parts.closed_loop()
         if "rate" in arguments.only:

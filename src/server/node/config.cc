@@ -44,7 +44,6 @@ constexpr Setting choice(Bytes key, std::span<const Bytes> names, auto field) {
 }
 
 constexpr std::array<Bytes, 2> kLocalTransports{"tcp", "unix"};
-constexpr std::array<Bytes, 3> kSuccessors{"mirrors", "fills", "none"};
 
 #define FIELD(path) ([](auto& config) -> auto& { return config.path; })
 using enum Unit;
@@ -68,7 +67,6 @@ const std::array kSettings{
     setting("storage.capacity", kBytes, 0, kAny, FIELD(storage.log.capacity_bytes)),
     setting("storage.recent", kBytes, 64 * kKiB, 1024 * kGiB, FIELD(storage.log.recent_bytes)),
     setting("storage.live", kBytes, 0, 1024 * kGiB, FIELD(storage.pages.memory_bytes)),
-    choice("storage.successor", kSuccessors, FIELD(storage.pages.successor)),
     setting("storage.cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.log.cache_bytes)),
     setting("storage.scrub_per_second", kBytes, 0, 16 * kGiB, FIELD(storage.log.scrub_bytes_per_second)),
     setting("storage.scrub_period", kNanoseconds, number_of(1s), kCentury, FIELD(storage.log.scrub_period)),

@@ -110,7 +110,7 @@ TEST_F(WarmPages, AFailoverGoesToTheSuccessorAndAnotherBackToTheReturnedNode) {
   EXPECT_EQ(&cluster.primary(0), &successor);
   EXPECT_LE(reads_for_a_resume(), kMostReads);
 
-  for (int round = 0; round < 3; ++round) step(0, kShipments);
+  step(0, kShipments);
   first.boot();
   cluster.run_for(4s);
   kill_primary();
@@ -144,6 +144,7 @@ TEST_F(WarmPages, AColdPrimaryLeavesAWarmFollowersPagesAlone) {
 }
 
 TEST_F(WarmPages, AfterARestartOfAllTheColdNodeDoesNotGetTheShard) {
+  const Node& primary = cluster.primary(0);
   const Node& cold = follower(false);
   for (const Node* node : cluster.nodes(Role::kStorage)) node->power_loss();
   cluster.run_for(500ms);
@@ -154,7 +155,7 @@ TEST_F(WarmPages, AfterARestartOfAllTheColdNodeDoesNotGetTheShard) {
   const Epoch epoch = shard(0).epoch;
   cluster.settle();
   EXPECT_EQ(shard(0).epoch, epoch + 1);
-  EXPECT_NE(&cluster.primary(0), &cold);
+  EXPECT_EQ(&cluster.primary(0), &primary);
   EXPECT_LE(reads_for_a_resume(), kMostReads);
 }
 

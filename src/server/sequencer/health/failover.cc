@@ -284,21 +284,24 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   const std::optional<entry::Boot> other = choose(shard, others);
   const std::optional<entry::Boot> same =
       fault == Fault::kRestarted ? choose(shard, {&state.primary, 1}) : std::nullopt;
-  // One that has just restarted has cold caches, so it is the last resort, unless only it has the pages.
-  if (!other || (same && !unfit(shard, state.primary) && progress_.is_cold(shard, other->address) &&
-                 !progress_.is_cold(shard, state.primary)))
-    return same;
-  return awaits_warm_replica(shard, other->address) ? std::nullopt : other;
+  if (!other) return same;
+  // One that has just restarted has cold caches, so it is the last resort. But it has the newest pages, which
+  // counts for more if the other has none, or has restarted too.
+  const bool is_better = fault == Fault::kRestarted && !unfit(shard, state.primary) &&
+                         progress_.is_warm(shard, state.primary) &&
+                         (progress_.is_cold(shard, other->address) || !is_steady(other->address));
+  if (same && is_better) return same;
+  return awaits_warm_replica(shard, other->address, is_better) ? std::nullopt : other;
 }
 
 // When all nodes restart, the first that is up would get every shard, whether or not it has the pages. It
 // could order nothing yet, so that wait costs nothing. And a successor often lacks the last cut for a moment.
-bool Failover::awaits_warm_replica(ShardId shard, Address candidate) {
+bool Failover::awaits_warm_replica(ShardId shard, Address candidate, bool is_primary_better) {
   Watch& watch = watches_[shard];
   const Time now = clock_.now();
   if (!progress_.heard(tip_.shard(shard).primary) && !progress_.has_quorum(shard, &Grade::is_live))
     return now - std::max(watch.since, watch.quorate_at) < kLongestWithoutQuorum;
-  if (!progress_.is_cold(shard, candidate)) return false;
+  if (!is_primary_better && !progress_.is_cold(shard, candidate)) return false;
   if (now - watch.cold_at > kSteady) watch.cold_at = now;
   return now - watch.cold_at < (is_steady(candidate) ? kWaitForWarm : kFirstPrimaryWait);
 }

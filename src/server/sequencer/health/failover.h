@@ -69,7 +69,7 @@ class Failover {
   bool stalled(ShardId shard, Duration timeout) const;
   std::optional<entry::Boot> remedy(ShardId shard, Fault fault);
   std::optional<entry::Boot> replace(ShardId shard, Fault fault);
-  bool awaits_warm_replica(ShardId shard, Address candidate);
+  bool awaits_warm_replica(ShardId shard, Address candidate, bool is_primary_better);
   std::optional<entry::Boot> first_primary(ShardId shard) const;
   std::optional<entry::Boot> warmer_primary(ShardId shard) const;
   void spread(entry::ShardChanges& entry);

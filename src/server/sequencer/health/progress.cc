@@ -107,8 +107,12 @@ wire::ShardPages Progress::pages(ShardId shard, Address replica) const {
 bool Progress::is_cold(ShardId shard, Address replica) const {
   const uint64_t enough = std::max(2 * pages(shard, replica).count, kFewPages);
   return std::ranges::any_of(tip_.shard(shard).replicas, [&](Address other) {
-    return pages(shard, other).count > enough && live(other);
+    return pages(shard, other).count > enough && heard(other);
   });
+}
+
+bool Progress::is_warm(ShardId shard, Address replica) const {
+  return pages(shard, replica).count > kFewPages && !is_cold(shard, replica);
 }
 
 bool Progress::is_handing_pages_on(ShardId shard, Address replica) const {

@@ -58,6 +58,7 @@ class Progress {
   // Whether another replica has far more of the shard's tag pages. As a primary, this one would read its disk
   // several times as often.
   bool is_cold(ShardId shard, Address replica) const;
+  bool is_warm(ShardId shard, Address replica) const;  // One with few pages is neither.
   // Whether it alone has those, and another is still copying them.
   bool is_handing_pages_on(ShardId shard, Address replica) const;
   // Whether some loop may be about to have more room, since a replica has just left it.

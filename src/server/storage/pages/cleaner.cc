@@ -42,7 +42,7 @@ void Cleaner::choose_files() {
 void Cleaner::poll(std::vector<uint64_t>& keys) {
   PageStore& store = context_.page_store;
   if (!cursor_) {
-    for (const uint32_t file : std::exchange(going_, {})) store.remove_file(shard_, file);
+    for (const uint32_t file : std::exchange(going_, {})) store.retire_file(shard_, file);
     if (context_.env.now < choose_at_) return;
     choose_at_ = context_.env.now + kChoosingInterval;
     choose_files();

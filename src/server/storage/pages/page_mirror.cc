@@ -17,8 +17,7 @@ void PageMirror::receive(Address from, const Message& message) {
 }
 
 void PageMirror::poll(bool leads) {
-  const PageStore& store = context_.page_store;
-  if (!store.is_on() || store.options().successor != PageSuccessor::kMirrors) return;
+  if (!context_.page_store.is_on()) return;
   if (!leads) sender_.reset();
   if (leads && !sender_) sender_.emplace(context_, replica_log_);
   if (sender_) sender_->poll();

@@ -107,11 +107,8 @@ void PageReceiver::poll() {
 }
 
 void PageReceiver::compare_files() {
-  PageStore& store = context_.page_store;
+  const PageStore& store = context_.page_store;
   const std::vector<PageFile> own = store.files(shard_);
-  for (const PageFile& file : own) {
-    if (std::ranges::count(round_.files, file.id, &PageFile::id) == 0) store.remove_file(shard_, file.number);
-  }
   lacks_.clear();
   for (const PageFile& file : round_.files) {
     const auto found = std::ranges::find(own, file.id, &PageFile::id);
@@ -167,7 +164,13 @@ void PageReceiver::finish_round() {
     for (const auto& [by, key, revokes] : std::exchange(marks_, {})) {
       if (by > settled) revokes ? store.revoke(shard_, key, by) : void(store.mark_behind(shard_, key, by));
     }
-    if (round_.is_whole) copying_since_.reset();
+  }
+  if (takes_slots && round_.is_whole) {
+    copying_since_.reset();
+    for (const PageFile& file : store.files(shard_)) {
+      if (std::ranges::count(round_.files, file.id, &PageFile::id) == 0)
+        store.retire_file(shard_, file.number);
+    }
   }
   context_.send(sender_, PageRoundDone{shard_, round_.epoch, round_.round, takes_slots, store.slots(shard_)});
   enter(Stage::kNoRound);

@@ -17,17 +17,20 @@ constexpr size_t kMostChanged = 16 * kMostSlotsInRound;
 // Replication comes first on a slow network.
 constexpr size_t kMostBacklogBytes = 256 * kKiB;
 
-}  // namespace
-
+// The replicas in the order in which they should have the shard's pages. It is the same under every primary,
+// so a failover and the way back both stay within the first two.
+//
 // The first replica is the one that the placement means to lead. The others follow by their addresses, upward
 // for half of the shards and downward for the rest, so that a lost node's shards go to more than one peer.
 std::vector<Address> order_of_succession(ShardId id, const ShardState& shard) {
   std::vector<Address> order = shard.replicas;
   if (order.empty()) return order;
   id % 2 == 0 ? std::ranges::sort(order) : std::ranges::sort(order, std::greater());
-  std::ranges::rotate(order, std::ranges::find(order, shard.replicas.front()));
+  std::rotate(order.begin(), std::ranges::find(order, shard.replicas.front()), order.end());
   return order;
 }
+
+}  // namespace
 
 PageSender::PageSender(Context& context, const ReplicaLog& replica_log)
     : context_(context),
@@ -104,7 +107,7 @@ void PageSender::begin_round(Successor& successor) {
                      .current_pages = store.slots(shard_) - store.slots_behind(shard_)};
   successor.cursor_after_round = successor.cursor;
   if (successor.answers) add_slots(successor);
-  successor.round.is_whole = !successor.cursor_after_round;
+  successor.round.is_whole = !successor.cursor_after_round && successor.changed.empty();
   successor.flush_ticket = store.flush(shard_);
   successor.stage = Stage::kFlushing;
 }

@@ -10,10 +10,6 @@
 
 namespace metalog::storage {
 
-// The replicas in the order in which they should have the shard's pages. It is the same under every primary,
-// so a failover and the way back both stay within the first two.
-std::vector<Address> order_of_succession(ShardId id, const ShardState& shard);
-
 class PageSender {
  public:
   PageSender(Context& context, const ReplicaLog& replica_log);

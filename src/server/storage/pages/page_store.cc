@@ -24,6 +24,20 @@ struct PageStore::Parts {
     std::function<void(uint64_t, Offset, bool)> on_mark;
   };
 
+  struct Retired {
+    ShardId shard = 0;
+    uint32_t number = 0;
+    uint64_t commit = 0;  // It goes after this one.
+  };
+
+  std::vector<PageFile> unretired(ShardId shard, bool only_closed) const {
+    std::vector<PageFile> found = files.files(shard, only_closed);
+    for (const Retired& file : retired) {
+      if (file.shard == shard)
+        std::erase_if(found, [&](const PageFile& it) { return it.number == file.number; });
+    }
+    return found;
+  }
   Watchers& watchers_of(ShardId shard) {
     if (shard >= watchers.size()) watchers.resize(shard + 1);
     return watchers[shard];
@@ -100,7 +114,7 @@ struct PageStore::Parts {
 
   Time commit() {
     const bool is_hurried = commits_wanted > commits_begun;
-    if (stage == Stage::kIdle && (is_hurried || journal.has_news())) {
+    if (stage == Stage::kIdle && (is_hurried || journal.has_news() || !retired.empty())) {
       if (commit_at == kNever) commit_at = env.now + options.commit_interval;
       if (env.now < commit_at && !is_hurried) return commit_at;
       commit_at = kNever;
@@ -115,6 +129,8 @@ struct PageStore::Parts {
       journal.write([this] {
         stage = Stage::kIdle;
         commits_done = commits_begun;
+        for (; !retired.empty() && retired.front().commit <= commits_done; retired.pop_front())
+          files.remove(retired.front().shard, retired.front().number);
       });
     }
     return kNever;
@@ -133,6 +149,7 @@ struct PageStore::Parts {
   const State* state = nullptr;
   bool has_table_ahead = true;
   std::vector<Watchers> watchers{};  // By shard.
+  std::deque<Retired> retired{};
   size_t pulls = 0;
   uint64_t mirrored_bytes = 0;
 
@@ -272,10 +289,13 @@ uint64_t PageStore::loads_finished() const { return parts_->files.loads_finished
 std::vector<PageFile> PageStore::closed_files(ShardId shard) const {
   // A scan would find none of their pages.
   if (parts_->table(shard) != parts_->usable(shard)) return {};
-  return parts_->files.files(shard, true);
+  return parts_->unretired(shard, true);
 }
-std::vector<PageFile> PageStore::files(ShardId shard) const { return parts_->files.files(shard, false); }
-void PageStore::remove_file(ShardId shard, uint32_t number) { parts_->files.remove(shard, number); }
+std::vector<PageFile> PageStore::files(ShardId shard) const { return parts_->unretired(shard, false); }
+
+void PageStore::retire_file(ShardId shard, uint32_t number) {
+  parts_->retired.push_back({shard, number, parts_->commits_begun + 1});
+}
 
 bool PageStore::is_short_of_room() const {
   return size_bytes() > parts_->limit_bytes / 4 * 3 || parts_->files.count() > options().most_files / 4 * 3;

@@ -71,7 +71,8 @@ class PageStore {
 
   // Those that take no more pieces, oldest first.
   std::vector<PageFile> closed_files(ShardId shard) const;
-  void remove_file(ShardId shard, uint32_t number);
+  // It is no longer listed, but stays until the slots that were set before would outlast a restart.
+  void retire_file(ShardId shard, uint32_t number);
   // The oldest files will soon be removed, cleaned or not.
   bool is_short_of_room() const;
   uint64_t size_bytes() const;

@@ -8,9 +8,6 @@
 
 namespace metalog::storage {
 
-// How the replica that would take over gets its pages. journal/warm-failovers.md compares them.
-enum class PageSuccessor : uint8_t { kMirrors, kFills, kNone };
-
 struct PageOptions {
   bool are_enabled() const { return memory_bytes > 0; }
 
@@ -18,9 +15,8 @@ struct PageOptions {
   size_t head_bytes = 2300;    // A head with more gives all but its newest record to a chunk.
   size_t stripe_bytes = kMiB;  // Two or more whole blocks.
   uint64_t most_bytes = UINT64_MAX;
-  size_t most_files = 1024;       // All are open.
-  Duration commit_interval = 1s;  // What has changed since the last commit is behind after a restart.
-  PageSuccessor successor = PageSuccessor::kMirrors;
+  size_t most_files = 1024;          // All are open.
+  Duration commit_interval = 1s;     // What has changed since the last commit is behind after a restart.
   Duration mirror_interval = 250ms;  // A failover finds behind what was written in about this long.
   // A restart or a failover finds a page behind unless it was written, but a wake's steps should share a
   // write.

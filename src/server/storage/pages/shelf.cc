@@ -1,7 +1,5 @@
 #include "server/storage/pages/shelf.h"
 
-#include "server/storage/pages/page_sender.h"
-
 namespace metalog::storage {
 namespace {
 
@@ -36,8 +34,7 @@ Shelf::~Shelf() {
 }
 
 bool Shelf::is_keeper() const {
-  return store_.is_on() &&
-         (context_.state().shard(shard_).primary == context_.env.self || fills_as_successor_);
+  return store_.is_on() && context_.state().shard(shard_).primary == context_.env.self;
 }
 
 CachedPage& Shelf::add_entry(uint64_t key) {
@@ -264,12 +261,6 @@ void Shelf::forget(uint64_t key) {
 }
 
 void Shelf::poll() {
-  if (store_.options().successor == PageSuccessor::kFills) {
-    const ShardState& shard = context_.state().shard(shard_);
-    std::vector<Address> order = order_of_succession(shard_, shard);
-    std::erase(order, shard.primary);
-    fills_as_successor_ = !order.empty() && order.front() == context_.env.self;
-  }
   if (std::exchange(seen_purged_, context_.purged) != context_.purged) {
     unvetted_.clear();
     for (const auto& [key, cached] : cached_) unvetted_.push_back(key);

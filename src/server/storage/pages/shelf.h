@@ -87,7 +87,6 @@ class Shelf {
   std::deque<Due> unwritten_;
   std::vector<uint64_t> unvetted_;  // Since the last purge.
   uint64_t seen_purged_ = 0;
-  bool fills_as_successor_ = false;
   uint64_t tickets_ = 0;
   const std::shared_ptr<Shelf*> self_ = std::make_shared<Shelf*>(this);  // Reads may outlast it.
   Buffer content_;
