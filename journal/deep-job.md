@@ -51,7 +51,7 @@ The second reader found that a rate could then hold while appends piled up, or w
 
 ### Ageing only appends
 With its reads, the ageing would take five minutes on 0.5.0, in place of 30 s. It moves each shipment's cursor as the reads would have. Batches would be quicker still, but would put a tag's records together.
-A cache that only reads fill would be cold after such an ageing. `--age-with-reads` is for that case. It is fair to use it on one side only, since reads change nothing on 0.5.0's disks but its hint of live places.
+A cache that only reads fill would be cold after such an ageing. So the ageing now reads, unless it is given `--age-without-reads`. It is fair to use that on one side only, since reads change nothing on 0.5.0's disks but its hint of live places.
 
 ### The page cache and the disk's counts
 The log and the index bypass the page cache, but held files don't, and a scaled-down log's would fit. The script evicts storage's files ten times a second, and counts the most that it finds as a cache. That needs no privilege, unlike a control group.

@@ -138,7 +138,7 @@ A follower reads its own disk only for a fetch that the engine repeats. Dividing
 A tag gets a page in two ways: a fetch of it has gone to the disk, or it is held and its records are about to leave `storage.recent`. The second keeps a workflow that ran quickly and then slept from a cold first resume.
 Settling costs one probe of the table, or nothing while that is empty, and a note in a queue for a held tag. A shipment that ends within `storage.recent` is never copied. A page that gains 256 records with no cold read is dropped, so queues pay nothing for long.
 
-An append with no read before it leaves its page behind, and a background fill follows while the record is in memory. That takes one read, so it can't keep up with the deep job's ageing. Measure with `--age-with-reads`, and report the plain ageing beside it.
+An append with no read before it leaves its page behind, and a background fill follows while the record is in memory. That takes one read, so it can't keep up with the deep job's ageing. Measure with the ageing that reads, and report the plain ageing beside it.
 
 ## The simulator
 - Random runs draw tiny sizes for `storage.recent`, stripes, files, K and the pages' memory and room, so that most fetches meet pages and cleaning.
