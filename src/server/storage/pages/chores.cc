@@ -8,6 +8,8 @@ constexpr size_t kMostRunning = 32;
 constexpr size_t kMostBegunInATurn = 256;
 // More would find their records gone from memory.
 constexpr size_t kMostToTend = 4096;
+// The log may grow by this much before a birth that is due has its turn.
+constexpr size_t kBirthMarginBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -21,8 +23,10 @@ Chores::Chores(Context& context, const ReplicaLog& replica_log, Shelf& shelf, Fi
 Chores::~Chores() { context_.page_memory.running_chores -= running_.size(); }
 
 void Chores::expect_birth(const TagKey& tag) {
-  if (unborn_.insert(slot_key(tag)).second)
-    births_.push_back({tag, context_.log.end_position() + context_.page_memory.recent_bytes() / 2});
+  if (!unborn_.insert(slot_key(tag)).second) return;
+  const size_t recent_bytes = context_.page_memory.recent_bytes();
+  births_.push_back(
+      {tag, context_.log.end_position() + recent_bytes - std::min(recent_bytes / 2, kBirthMarginBytes)});
 }
 
 void Chores::tend(uint64_t key) {

@@ -56,6 +56,7 @@ class PageMemory {
   PageCounters counters;
   size_t running_chores = 0;
   size_t loading_heads = 0;
+  Time cold_until;  // Fetches have lately had to wait for pages.
 
  private:
   static constexpr size_t kBufferStepBytes = 512;

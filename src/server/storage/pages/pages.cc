@@ -10,6 +10,8 @@ namespace {
 // How many heads a loop may be loading when it starts one for an append. Fetches would wait behind them.
 constexpr size_t kMostLoadingHeads = 2048;
 constexpr size_t kMostLoadingHeadsBesideFetches = 256;
+// A loop whose fetches wait for pages less often than this looks at the index first.
+constexpr Duration kColdTime = 2ms;
 
 }  // namespace
 
@@ -42,7 +44,7 @@ Pages::~Pages() = default;
 // A page that has gained a record may belong to a busy tag, and must count as unread unless it is needed.
 bool Pages::comes_first(const TagKey& tag) const {
   const Parts& parts = *parts_;
-  if (parts.shelf.is_empty() || parts.context.reads_hang) return false;
+  if (parts.context.env.now >= parts.context.page_memory.cold_until || parts.context.reads_hang) return false;
   if (const CachedPage* cached = parts.shelf.peek(slot_key(tag))) return cached->has_just_answered;
   return parts.shelf.is_keeper() && parts.store.find(parts.shard, slot_key(tag));
 }
@@ -53,6 +55,7 @@ std::optional<Lookup> Pages::answer(const wire::Fetch& fetch, Loads loads, Answe
   if (parts.shelf.is_empty()) return std::nullopt;
   const wire::FetchReply begun = reply;
   std::optional<Lookup> lookup = parts.answerer.answer(fetch, loads, &answerer, reply);
+  if (lookup == Lookup::kWait) parts.context.page_memory.cold_until = parts.context.env.now + kColdTime;
   if (lookup == Lookup::kReady && parts.context.checks_short_paths)
     lookup = parts.check(fetch, loads, begun, reply);
   if (lookup == Lookup::kReady) ++parts.context.page_memory.counters.answers;
