@@ -39,7 +39,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [bits-for-request-ids](bits-for-request-ids.md): Why a new request ID of an old tag seldom costs a read.
 - [deep-index](deep-index.md): Mending bad pages from parity, and bounded memory for trimmed tags.
 - [deep-job](deep-job.md): Measuring the main job on a log far larger than memory, and the figures of 0.5.0.
-- [tag-pages](tag-pages.md): The design, not yet built, of a cache on disk that keeps each live tag's records together.
+- [tag-pages](tag-pages.md): A cache on disk that keeps each live tag's records together, and what its design missed.
 - [page-store](page-store.md): How the files and the table of tag pages survive a restart, lose erased data, and give up their room.
 - [passes-that-wait](passes-that-wait.md): A costly pass over the held tags takes only the stretch of which little is still held.
 - [warm-failovers](warm-failovers.md): How pages reach a successor, and how a gateway's fetches reach pages.
