@@ -4,7 +4,7 @@
 `workflow.check` is the ordinary replay with a recorder that writes nothing. It stops where a run would first act, which is just after the checks for changed code. So it can't disagree with a run.
 It also names a workflow whose last wait the code doesn't reach. A run would let that pass, but the signal would then go unheard.
 
-It needs the code, so it has no route and no command. The engine could call a deployed version with a dry call, but an SDK of 0.5.0 must then not take that for a real one.
+The command asks a version that is deployed, one workflow at a time. Its call has the ID under another name, so an SDK of 0.5.0 refuses it, and doesn't take it for a run.
 
 ## Pauses
 By default a failing step was called 27 times in 10 s: four times in each run, and the cluster's backoff began at a tenth of a second too. Now only its first run retries it, and one run of that trial made 10 calls.

@@ -123,8 +123,9 @@ Status signal(const Arguments& arguments, Connection& connection) {
 }
 
 // Prints each page as it comes, and gives the number of rows. `target` has its question mark.
-Result<uint64_t> print_pages(const Arguments& arguments, Connection& connection, Bytes method,
-                             std::string target, Bytes body = "") {
+Result<uint64_t> print_pages(
+    const Arguments& arguments, Connection& connection, Bytes method, std::string target, Bytes body = "",
+    const std::function<Result<std::string>(const json::View& row)>& describe = nullptr) {
   constexpr uint64_t kPageRows = 500;
   target += parameter("prefix", arguments.prefix) + parameter("state", arguments.state) +
             parameter("version", arguments.version);
@@ -139,11 +140,14 @@ Result<uint64_t> print_pages(const Arguments& arguments, Connection& connection,
     if (!answer) return failure_of(answer.error());
     const auto page = json::View::of(answer->body);
     std::string out;
+    Result<std::string> line = std::string();
     page["workflows"].for_each_element([&](const json::View& row) {
-      out += line_for(row, arguments.json);
+      if (line) line = describe ? describe(row) : line_for(row, arguments.json);
+      if (line) out += *line;
       ++rows;
     });
     if (const Status printed = print(out); !printed) return printed.failure();
+    if (!line) return line.failure();
     cursor = page["cursor"].text();
     if (cursor.empty() || rows >= arguments.limit) return rows;
   }
@@ -168,6 +172,30 @@ Status act_on_all(const Arguments& arguments, Connection& connection, const std:
     return Failure{
         "give either an ID, or any of --prefix, --state, --label and --idle-for, which --dry-run needs"};
   return act_on_matches(arguments, connection, target, verb);
+}
+
+Status check(const Arguments& arguments, Connection& connection) {
+  uint64_t misfits = 0;
+  const auto describe = [&](const json::View& row) -> Result<std::string> {
+    const std::string id = row["id"].text();
+    const auto answer =
+        connection.api({"GET", "/v1/workflows/check?" + parameter("id", id) + parameter("to", arguments.to)});
+    if (!answer) return failure_of(answer.error());
+    const std::string error = json::View::of(answer->body)["error"].text();
+    if (error.empty()) return std::string();
+    ++misfits;
+    if (arguments.json)
+      return text(R"({"id":)", json::quoted(id), R"(,"error":)", json::quoted(error), "}\n");
+    std::string line;
+    append_escaped(line, id);
+    append_escaped(line += '\t', error);
+    return line + '\n';
+  };
+  const Result<uint64_t> count = print_pages(arguments, connection, "GET", "/v1/workflows?", "", describe);
+  if (!count) return count.failure();
+  if (misfits > 0) return Failure{text("that version doesn't fit ", misfits, " of ", *count, " workflows")};
+  std::cerr << *count << " checked, and all fit\n";
+  return {};
 }
 
 Status move(const Arguments& given, Connection& connection) {
@@ -294,7 +322,6 @@ void add_filters(CLI::App& command, Arguments& arguments, bool only_lists, bool 
       .add_option("--idle-for", arguments.idle_seconds,
                   "All that have only waited or failed for so long, such as 2h")
       ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED));
-  if (!only_lists) command.add_flag("--dry-run", arguments.dry_run, "Only list them");
 }
 
 }  // namespace
@@ -302,26 +329,30 @@ void add_filters(CLI::App& command, Arguments& arguments, bool only_lists, bool 
 void add_workflow_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& group = *app.add_subcommand(
-      "workflows", "Start, signal, list, show, retry, move, restart and cancel workflows");
+      "workflows", "Start, signal, list, show, retry, check, move, restart and cancel workflows");
   group.require_subcommand(1);
   const auto add = [&](const char* name, const char* description,
                        Status (*action)(const Arguments&, Connection&)) {
     CLI::App* command = group.add_subcommand(name, description);
     arguments->target.add_options(*command);
     command->add_flag("--json", arguments->json, "Print JSON");
-    const bool takes_filters = action == list || action == retry || action == cancel || action == move;
-    if (action != list && action != move)
+    const bool is_for_versions = action == move || action == check;
+    const bool takes_id = action != list && !is_for_versions;
+    const bool takes_filters = !takes_id || action == retry || action == cancel;
+    if (takes_id)
       command->add_option("ID", arguments->id, "The workflow's")
           ->required(!takes_filters)
           ->check(not_empty());
-    if (takes_filters) add_filters(*command, *arguments, action == list, action == move);
-    on_run(*command, [arguments, action]() -> Status {
+    if (takes_filters) add_filters(*command, *arguments, action == list, is_for_versions);
+    if (takes_filters && action != list && action != check)
+      command->add_flag("--dry-run", arguments->dry_run, "Only list them");
+    on_run(*command, [arguments, action, takes_id]() -> Status {
       if (action == nullptr)
         return arguments->target.with_client(
             [&](client::Client& client) { return show(*arguments, client); });
       const Result<client::Options> options = arguments->target.options();
       if (!options) return options.failure();
-      Connection connection(*options, action != list && action != move && names_one(*arguments));
+      Connection connection(*options, takes_id && names_one(*arguments));
       return action(*arguments, connection);
     });
     return command;
@@ -354,6 +385,10 @@ void add_workflow_commands(CLI::App& app) {
   command = add("retry", "Have a workflow's function called now, whatever its backoff", retry);
   command->add_flag("--abandon-claims", arguments->abandon_claims,
                     "Let it go on without the steps at which it halts");
+
+  command =
+      add("check", "List the unfinished workflows that a version doesn't fit. It changes nothing", check);
+  command->add_option("--to", arguments->to, "That version")->required()->check(not_empty());
 
   command = add("move", "Have another version of their function serve unfinished workflows", move);
   command->add_option("--to", arguments->to, "That version")->required()->check(not_empty());

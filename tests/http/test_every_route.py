@@ -82,6 +82,7 @@ ROWS = {
     "POST workflows/cancel": Row(BOTH, {"id": STARTED, "upto": TAIL}, "a/"),
     "POST workflows/close-signals": Row(BOTH, {"id": STARTED, "upto": TAIL}, "a/"),
     "POST workflows/cancel-all": Row(BOTH, {"prefix": STARTED, "upto": TAIL}, "a/"),
+    "GET workflows/check": Row(BOTH, {"id": NEW, "to": "1"}),
     "POST workflows/move-all": Row(BOTH, {"prefix": VERSIONED, "to": "1", "upto": TAIL}, "a/"),
     "POST workflows/restart": Row(BOTH, {"id": FAILED}, "a/"),
     "GET schedules": Row(READ, {"prefix": "a/"}),

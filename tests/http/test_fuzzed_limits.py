@@ -30,7 +30,7 @@ FAMILIES = {
     "POST workflows/start, POST workflows/signal, GET workflows, POST workflows/retry, "
     "POST workflows/retry-all, POST workflows/cancel, POST workflows/cancel-all, GET workflows/show, "
     "POST workflows/close-signals, GET workflows/result": (255, MIB),
-    "POST workflows/restart, GET workflows/show, GET workflows/result": (230, MIB),
+    "GET workflows/check, POST workflows/restart, GET workflows/show, GET workflows/result": (230, MIB),
     "PUT schedules, POST schedules/pause, GET schedules, POST schedules/resume, DELETE schedules": (
         200,
         16 * KIB,

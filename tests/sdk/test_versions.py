@@ -6,7 +6,7 @@ import subprocess
 import unittest
 
 import metalog
-from local_cluster import ROOT
+from local_cluster import METALOG, ROOT
 from metalog import workflow
 from shop import Shop
 from watching import PATIENCE_S, eventually
@@ -74,6 +74,38 @@ class Versions(unittest.TestCase):
             self.assertTrue(workflow.move(self.client, id, str(old)))
             self.assertEqual(workflow.result(self.client, id, timeout=PATIENCE_S), old)
             self.assertEqual(self.shop.books(id), [f"charge {old}", f"ship {old}"])
+
+    def test_a_check_names_those_that_a_version_does_not_fit_and_changes_nothing(self):
+        prefix = self.prefix("renamed")
+        for release in 1, 2:
+            self.shop.deploy(prefix, release)
+            self.begin(f"{prefix}{release}")
+        tail = self.client.tail()
+
+        def check(*flags):
+            command = [
+                METALOG,
+                "workflows",
+                "check",
+                prefix,
+                *flags,
+                "--dir",
+                self.shop.cluster.dir,
+                "--timeout",
+                "100",
+            ]
+            return subprocess.run(command, capture_output=True, text=True)
+
+        for release, other in (1, 2), (2, 1):
+            done = check("--to", str(release), "--json")
+            self.assertEqual((done.returncode, json.loads(done.stdout)["id"]), (1, f"{prefix}{other}"))
+            self.assertIn("HistoryMismatch", done.stdout)
+            done = check("--to", str(release), "--from", str(release))
+            self.assertEqual((done.returncode, done.stderr), (0, "1 checked, and all fit\n"))
+        self.assertIn("has that version", check("--to", "3").stderr)
+        workflow.register(self.client, prefix, "http://127.0.0.1:1/", version="2")
+        self.assertIn("no verdict", check("--to", "2").stderr)
+        self.assertEqual(list(self.client.records(prefix=prefix, after=tail)), [])
 
     def test_a_checkpoint_goes_on_with_the_current_version(self):
         workflow.register(self.client, prefix := self.prefix("ledger"), self.shop.url(1))

@@ -408,7 +408,7 @@ class CallingThread {
 
   void write_request(std::string& out, const SignedCall& signed_call) {
     const auto& [call, id, keys, to] = signed_call;
-    body_ = R"({"id":)";
+    body_ = call.is_check ? R"({"check":)" : R"({"id":)";  // An older handler must not take it for a run.
     json::append_string(body_, id);
     body_.append(R"(,"attempt":)").append(std::to_string(call.attempt));
     body_.append(R"(,"call":)").append(std::to_string(call.number));

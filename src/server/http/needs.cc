@@ -37,6 +37,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"/v1/workflows/retry", {}},
     {"/v1/workflows/cancel", {}},
     {"/v1/workflows/close-signals", {}},
+    {"/v1/workflows/check", {}},
     {"/v1/workflows/show", {false, 2 * kMiB}},
     {"/v1/workflows/restart", {false, 16 * kMiB}},
     {"/v1/workflows", {true, 8 * kMiB, Work::kListing}},

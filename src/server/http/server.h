@@ -9,6 +9,7 @@
 #include "common/security/security.h"
 #include "common/wire/admin.h"
 #include "common/wire/object_terms.h"
+#include "server/http/dispatchers_help.h"
 #include "server/objects/queue_sizes.h"
 #include "server/runtime/health.h"
 #include "server/runtime/passed_call.h"
@@ -39,8 +40,8 @@ struct ServerOptions {
   std::vector<std::string> listed_engines{};
   std::string own_address{};
   StatusRenderer render_status{};
-  // Only a sandbox has it. As in DispatcherThread.
-  std::function<void(uint64_t to_ms, Time deadline, std::function<void(bool)> done)> advance_clock{};
+  // Null while this engine has no dispatcher.
+  std::function<DispatchersHelp*()> dispatchers_help = [] { return nullptr; };
   // As this engine knows them. Any thread may call these.
   std::function<ClusterVersion()> cluster_version = [] { return ClusterVersion(); };
   std::function<ObjectTerms()> object_terms = [] { return ObjectTerms(); };

@@ -1,6 +1,7 @@
 // The routes for workflows.
 #include "client/json/answers.h"
 #include "common/base/json_view.h"
+#include "server/http/answer_from_afar.h"
 #include "server/http/bulk_cursor.h"
 #include "server/http/workflow_finder.h"
 #include "server/workflows/history/requests.h"
@@ -208,6 +209,33 @@ void show_workflow(WorkflowFinder& finder, Exchange& exchange) {
   read_summary(*log, id, dispatcher::Detail::kFull, keeping(log, on_summary));
 }
 
+Response answer_with_verdict(const std::string& misfit) {
+  return {200, misfit.empty() ? R"({"fits":true,"error":null})"
+                              : text(R"({"fits":false,"error":)", json::quoted(misfit), '}')};
+}
+
+// Whoever could move the workflow to that version may ask.
+void check_workflow(const ServerOptions& options, Exchange& exchange) {
+  const std::string id = exchange.query.take_needed("id");
+  const std::string version = take_version(exchange.query, "to");
+  if (version.empty()) exchange.query.fail("the parameter to must name a version");
+  client::Session* session = exchange.begin();
+  if (session == nullptr) return;
+  if (!exchange.rights(options).may_append(id))
+    return exchange.respond(
+        failure(client::ErrorCode::kForbidden, "the token may not append to this workflow"));
+  client::Read latest = client::Read::latest(id);
+  latest.timeout = exchange.timeout;
+  // The read is for the caller's rights, quota and mark.
+  session->read(latest, [=, &options, done = answer_from_afar(exchange, answer_with_verdict)](
+                            const Reply<client::Page>& page) {
+    if (!page && page.error().code != client::ErrorCode::kTrimmed) return done(page.error());
+    if (!page || page->empty()) return done(std::string());
+    DispatchersHelp* help = options.dispatchers_help();
+    help != nullptr ? help->check(id, version, done) : done(no_dispatcher());
+  });
+}
+
 Response answer_with_result(const client::Page& page) {
   if (page.empty()) return {202, R"({"state":"unfinished"})"};
   dispatcher::Summarizer summarizer{std::string(page.first()->tag)};
@@ -352,6 +380,7 @@ Routes workflow_routes(const RouteContext& context) {
                  Body::kTaken,
                  WorkflowFinder::kAffinity},
                 {"GET", "/v1/workflows/show", finding(show_workflow)},
+                {"GET", "/v1/workflows/check", std::bind_front(check_workflow, std::cref(context.options))},
                 {"GET", "/v1/workflows/result", await_result},
                 {{"POST", Late::kAdds}, "/v1/workflows/retry", retry_workflow},
                 {{"POST", Late::kAdds}, "/v1/workflows/start", start_workflow, Body::kTaken},

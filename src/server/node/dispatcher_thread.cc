@@ -121,19 +121,31 @@ class Driver final : public DispatcherThread {
       http::add_function_metrics(health, prefix, version, each);
   }
 
-  void advance_clock(uint64_t to_ms, Time deadline, std::function<void(bool)> done) override {
-    asio::post(context_, [=, this, done = std::move(done)]() mutable {
-      advances_.push_back({to_ms, deadline, registry_reads_, std::move(done)});
+  void check(std::string id, std::string version, client::Callback<std::string> done) override {
+    with_fresh_registry([=, this] {
+      if (dispatcher_) return dispatcher_->checks().check(id, version, done);
+      done(client::Error{.code = client::ErrorCode::kInvalid, .message = "the cluster has no function"});
     });
+  }
+
+  void advance_clock(uint64_t to_ms, Time deadline, client::Callback<uint64_t> done) override {
+    with_fresh_registry([=, this] { advances_.push_back({to_ms, deadline, done}); });
   }
 
  private:
   struct Advance {
     uint64_t to_ms = 0;
     Time deadline;
-    uint64_t registry_reads = 0;  // A later one has all the functions that its caller has registered.
-    std::function<void(bool)> done;
+    client::Callback<uint64_t> done;
   };
+
+  // Runs it on this thread, once the dispatcher has the functions that have been registered by now.
+  void with_fresh_registry(const std::function<void()>& action) {
+    asio::post(context_, [=, this] {
+      awaiting_registry_.emplace(registry_reads_, action);
+      is_hurried_ = true;
+    });
+  }
 
   // No callback of the old dispatcher may run, so the session is replaced too.
   void boot(bool dispatches) {
@@ -142,6 +154,7 @@ class Driver final : public DispatcherThread {
     caller_.reset();
     log_.emplace(context_, options_);
     registry_.reset();
+    last_registry_read_ = 0;
     read_at_ = {};
     is_looking_ = false;
     if (!dispatches) return;
@@ -160,9 +173,13 @@ class Driver final : public DispatcherThread {
     while (!stopping_) {
       if (log_->was_restored()) begin_again();
       if (registry_) apply(*std::exchange(registry_, std::nullopt));
+      // A dispatcher that has just been made gets its functions with the next read.
+      while (!awaiting_registry_.empty() && awaiting_registry_.begin()->first < last_registry_read_)
+        awaiting_registry_.extract(awaiting_registry_.begin()).mapped()();
       const bool is_needed =
           read_at_ != kNever && !has_left_ && dispatcher_ && dispatcher_->needs_functions();
       if (is_needed && std::exchange(may_hurry_, false)) read_at_ = {};
+      if (read_at_ != kNever && std::exchange(is_hurried_, false)) read_at_ = {};
       const Time advance_at = advance();
       if (monotonic_now() >= read_at_) read_registry();
       has_left_ |= leaving_ != nullptr;
@@ -178,14 +195,17 @@ class Driver final : public DispatcherThread {
   Time advance() {
     if (advances_.empty()) return kNever;
     const Advance& first = advances_.front();
-    const bool has_registry = last_registry_read_ > first.registry_reads;
-    if (!has_registry && read_at_ != kNever) read_at_ = {};
-    if (has_registry && dispatcher_ && !advancing_) advancing_ = dispatcher_->advance(first.to_ms);
-    if (has_registry && !dispatcher_) skip_to(first.to_ms);
-    const bool has_arrived = has_registry && !(advancing_ && advancing_->is_running());
+    if (!dispatcher_) skip_to(first.to_ms);
+    if (dispatcher_ && !advancing_) advancing_ = dispatcher_->advance(first.to_ms);
+    const bool has_arrived = !advancing_ || !advancing_->is_running();
     if (has_arrived || monotonic_now() >= first.deadline) {
       advancing_.reset();
-      first.done(has_arrived);
+      has_arrived
+          ? first.done(unix_time_ms())
+          : first.done(client::Error{
+                .code = client::ErrorCode::kConflict,
+                .message =
+                    "the clock has not got there in time, since a call is still open, or too many are due"});
       advances_.pop_front();
     }
     return monotonic_now() + 10ms;
@@ -274,7 +294,9 @@ class Driver final : public DispatcherThread {
   std::deque<Advance> advances_;
   std::optional<objects::Task<objects::Done>> advancing_;  // For the first of those.
   uint64_t registry_reads_ = 0;
-  uint64_t last_registry_read_ = 0;               // That has succeeded.
+  uint64_t last_registry_read_ = 0;                                   // That has succeeded.
+  std::multimap<uint64_t, std::function<void()>> awaiting_registry_;  // By the reads before it.
+  bool is_hurried_ = false;
   std::optional<dispatcher::Registry> registry_;  // It has been read, and not yet applied.
   Time read_at_{};
   bool may_hurry_ = false;                               // The last read of the registry has succeeded.

@@ -4,12 +4,13 @@
 
 #include "common/actor/actor.h"
 #include "common/security/security.h"
+#include "server/http/dispatchers_help.h"
 #include "server/runtime/health.h"
 #include "server/workflows/base/context.h"
 
 namespace metalog {
 
-class DispatcherThread {
+class DispatcherThread : public http::DispatchersHelp {
  public:
   struct Options {
     dispatcher::Options dispatcher;
@@ -20,13 +21,10 @@ class DispatcherThread {
   };
 
   static Result<std::unique_ptr<DispatcherThread>> start(Options options);
-  virtual ~DispatcherThread() = default;
 
   // Any thread may call these. They block for a second at most.
   virtual void hand_over() = 0;
   virtual void add_metrics(NodeHealth& health) = 0;
-  // Moves a sandbox's clock from timer to timer. `done` runs on this thread, with false after the deadline.
-  virtual void advance_clock(uint64_t to_ms, Time deadline, std::function<void(bool)> done) = 0;
 };
 
 }  // namespace metalog

@@ -13,7 +13,6 @@
 #include "server/node/secret_file.h"
 #include "server/node/sole_sequencer.h"
 #include "server/relay/relay.h"
-#include "server/runtime/sandbox_clock.h"
 #include "server/runtime/server.h"
 #include "server/runtime/socket.h"
 
@@ -235,6 +234,7 @@ class Node {
                                            .security = security_ ? &*security_ : nullptr});
     if (!thread) return thread.failure();
     dispatcher_ = std::move(*thread);
+    dispatchers_help_ = dispatcher_.get();
     return {};
   }
 
@@ -253,10 +253,6 @@ class Node {
     for (const NodeConfig& node : config_.nodes) {
       if (node.role == Role::kEngine) engines.push_back(node.address.text());
     }
-    const std::function advance_clock = [this](uint64_t to_ms, Time deadline,
-                                               std::function<void(bool)> done) {
-      dispatcher_->advance_clock(to_ms, deadline, std::move(done));
-    };
     auto server = http::Server::start(
         {.health = [this] { return health(); },
          .security = security_ ? &*security_ : nullptr,
@@ -269,7 +265,7 @@ class Node {
          .listed_engines = std::move(engines),
          .own_address = node_.address.text(),
          .render_status = options_.render_status,
-         .advance_clock = has_sandbox_clock() ? advance_clock : decltype(advance_clock)(),
+         .dispatchers_help = [this] { return dispatchers_help_.load(); },
          .cluster_version = [this] { return settings_.version(); },
          .object_terms = [this] { return settings_.object_terms(); }});
     if (!server) return server.failure();
@@ -341,6 +337,7 @@ class Node {
   Mailbox<bool> trims_;
   std::atomic<bool> has_replaced_data_ = false;
   KnownSettings settings_;
+  std::atomic<http::DispatchersHelp*> dispatchers_help_ = nullptr;
   std::unique_ptr<http::Server> http_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<DispatcherThread> dispatcher_;

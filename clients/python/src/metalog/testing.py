@@ -74,7 +74,8 @@ class Sandbox:
 
     def _answer(self, signature: bytes, call: bytes) -> Answer:
         workflows, blocking, concurrent = self._served
-        id = json.loads(call)["id"]
+        fields = json.loads(call)
+        id = fields.get("id") or fields["check"]
         prefix = max(filter(id.startswith, workflows), key=len, default="")
         if not inspect.iscoroutinefunction(workflows.get(prefix)):
             return complete(blocking.answer("POST", signature, call))

@@ -35,7 +35,7 @@ export function check(
   });
 }
 
-async function misfitsOf(client: Client, id: string, workflow: Workflow): Promise<Misfit[]> {
+export async function misfitsOf(client: Client, id: string, workflow: Workflow): Promise<Misfit[]> {
   const recorder = Object.assign(new Recorder(client, id), { isDry: true });
   try {
     if (!(await recorder.openIfKept())) return [];

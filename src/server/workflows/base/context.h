@@ -66,6 +66,7 @@ struct Call {
   bool asks_for_report = true;
   std::string next_version;  // For its checkpoint, if a new workflow would get another than the function's.
   std::string traceparent;
+  bool is_check = false;  // It only asks whether the function fits the history.
 };
 
 class Caller {

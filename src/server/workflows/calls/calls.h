@@ -45,6 +45,7 @@ class Calls {
   // Starts calls only if `may_call`. Returns when to poll again.
   Time poll(bool may_call);
   // Whether it has work that the tables don't show.
+  const Routing& routing() const { return routing_; }
   const Limits& limits() const { return limits_; }
   const Scheduler& scheduler() const { return scheduler_; }
   bool is_busy() const { return limits_.waiting() > 0 || scheduler_.is_busy(); }

@@ -2,7 +2,7 @@
 // remember is in the log, so any other can take its work over. See docs/protocol/dispatcher.md.
 #pragma once
 
-#include "server/workflows/calls/calls.h"
+#include "server/workflows/calls/checks.h"
 #include "server/workflows/calls/trim_sweep.h"
 #include "server/workflows/limits/orphan_search.h"
 #include "server/workflows/limits/pace_sweep.h"
@@ -32,6 +32,7 @@ class Dispatcher final : Partition::Listener {
   // For a sandbox, which has one dispatcher. It skips from timer to timer, and only while no call is open or
   // due.
   objects::Task<objects::Done> advance(uint64_t to_ms);
+  Checks& checks() { return checks_; }
   void describe(Health& health) const;
   std::vector<FunctionMetrics> describe_functions() const { return calls_.describe_functions(); }
 
@@ -72,6 +73,7 @@ class Dispatcher final : Partition::Listener {
   Calls calls_{context_, partitions_,
                pools_,   function_reach_,
                errands_, [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};
+  Checks checks_{context_, calls_};
   OrphanSearch orphan_search_{
       context_,
       partitions_,

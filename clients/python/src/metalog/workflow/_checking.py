@@ -29,7 +29,7 @@ def check(
 ) -> list[Misfit]:
     """The unfinished workflows with this prefix, and any given version, that the function doesn't fit."""
     io, rows = BlockingIo(client), _listing.list(client, prefix, version=version)
-    return [it for row in rows if (it := complete(_check(io, row.id, _checked(workflow))))]
+    return [it for row in rows if (it := complete(misfit_of(io, row.id, _checked(workflow))))]
 
 
 async def check_async(
@@ -42,7 +42,7 @@ async def check_async(
     io, misfits = AsyncIo(client), []
     ids = [row.id async for row in _listing.list_async(client, prefix, version=version)]
     for first in range(0, len(ids), _AT_ONCE):
-        checks = (_check(io, id, _checked(workflow)) for id in ids[first : first + _AT_ONCE])
+        checks = (misfit_of(io, id, _checked(workflow)) for id in ids[first : first + _AT_ONCE])
         misfits += await asyncio.gather(*checks)
     return [it for it in misfits if it]
 
@@ -53,7 +53,7 @@ def _checked(workflow: Workflow) -> Workflow:
     return workflow
 
 
-async def _check(io: Io, id: str, workflow: Workflow) -> Misfit | None:
+async def misfit_of(io: Io, id: str, workflow: Workflow) -> Misfit | None:
     recorder = Recorder(io, id, is_dry=True)
     try:
         if await recorder.open_if_kept():
