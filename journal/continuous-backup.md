@@ -53,6 +53,9 @@ Creating a key once stops a second copier only while that key exists. One that w
 aws-c-s3 comes from conda-forge as shared libraries with their own OpenSSL. Linked in, every command would load 11 MB, and the binary couldn't be copied alone. As a plugin it costs nothing until a URL needs it, and a build without it differs by one file.
 The plugin only signs and sends. The protocol is in the program, where a scripted store tests it. Every put is a single request with `Content-MD5`, since objects have about 16 MiB.
 
+A node took 10 s to stop while the store hung (measured), since the library can't cancel a handshake. So a call that is given up owns its bytes, and is left behind.
+An untrusted certificate showed as "no answer". I blamed the pauses between retries and shortened them, which cut a wrong clock's report from 11 s to 3 s, but didn't help this. Most likely s2n delays its errors on purpose. So the message names that cause too.
+
 ## Where it meets other features
 | feature | what happens |
 | --- | --- |

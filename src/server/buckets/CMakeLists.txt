@@ -20,4 +20,4 @@ add_dependencies(metalog_buckets metalog_s3)
 # Each of them looks for the others beside itself.
 file(GLOB libraries ${aws}/lib/libaws-*.so* ${aws}/lib/libs2n.so* ${aws}/lib/libcrypto.so*)
 install(TARGETS metalog_s3 DESTINATION lib/metalog COMPONENT server)
-install(FILES ${libraries} DESTINATION lib/metalog COMPONENT server)
+install(FILES aws/NOTICE ${libraries} DESTINATION lib/metalog COMPONENT server)

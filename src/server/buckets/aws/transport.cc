@@ -5,10 +5,12 @@
 #include <aws/io/channel_bootstrap.h>
 #include <aws/io/event_loop.h>
 #include <aws/io/host_resolver.h>
+#include <aws/io/retry_strategy.h>
 #include <aws/io/stream.h>
 #include <aws/io/tls_channel_handler.h>
 #include <aws/s3/s3_client.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -19,6 +21,8 @@ namespace metalog {
 namespace {
 
 constexpr uint16_t kThreads = 2;
+constexpr size_t kRetries = 5;
+constexpr uint32_t kFirstPauseMs = 150;
 
 aws_byte_cursor cursor(std::string_view text) { return aws_byte_cursor_from_array(text.data(), text.size()); }
 std::string_view view(aws_byte_cursor bytes) { return {reinterpret_cast<char*>(bytes.ptr), bytes.len}; }
@@ -57,7 +61,15 @@ class Transport final : public S3Transport {
     if (!credentials_) return false;
     aws_signing_config_aws signing{};
     aws_s3_init_default_signing_config(&signing, cursor(region_), credentials_.get());
+    // The usual pauses may outlast a request's patience, which would then hide the cause.
+    aws_exponential_backoff_retry_options pauses{};
+    pauses.el_group = loops_.get();
+    pauses.max_retries = kRetries;
+    pauses.backoff_scale_factor_ms = kFirstPauseMs;
+    const Owned<aws_retry_strategy, aws_retry_strategy_release> retries(
+        aws_retry_strategy_new_exponential_backoff(memory_, &pauses));
     aws_s3_client_config config{};
+    config.retry_strategy = retries.get();
     config.region = signing.region;
     config.client_bootstrap = dialer_.get();
     config.tls_mode = uses_tls ? AWS_MR_TLS_ENABLED : AWS_MR_TLS_DISABLED;
@@ -67,39 +79,64 @@ class Transport final : public S3Transport {
     return client_ != nullptr;
   }
 
+  // A call that is given up lives on until the library has done with it, which may take many seconds.
   S3Response perform(const S3Request& request) override {
-    const aws_byte_cursor body = cursor(request.body);
+    const auto call = std::make_shared<Call>(Call{signal_, std::string(request.body)});
+    const aws_byte_cursor body = cursor(call->body);
     const Owned<aws_input_stream, aws_input_stream_release> stream(
         aws_input_stream_new_from_cursor(memory_, &body));
     const auto message = message_of(request);
     if (!request.body.empty()) aws_http_message_set_body_stream(message.get(), stream.get());
 
-    Call call{*this};
     aws_s3_meta_request_options options{};
     options.type = AWS_S3_META_REQUEST_TYPE_DEFAULT;
     options.operation_name = cursor(request.operation);
     options.message = message.get();
     options.endpoint = &endpoint_;
-    options.user_data = &call;
+    options.user_data = call.get();
     options.headers_callback = Call::on_headers;
     options.body_callback = Call::on_body;
     options.finish_callback = Call::on_finish;
-    options.shutdown_callback = Call::on_shutdown;
-    aws_s3_meta_request* running = aws_s3_client_make_meta_request(client_.get(), &options);
-    if (running == nullptr) return {.error = aws_error_str(aws_last_error())};
-
-    const bool is_in_time = await(request.patience, [&] { return call.has_finished || is_cancelled_; });
-    aws_s3_meta_request_cancel(running);  // It does nothing to one that has finished.
-    aws_s3_meta_request_release(running);
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return call.has_shut_down; });
-    if (!is_in_time && call.response.status == 0) call.response.error = "it gave no answer in time";
-    return std::move(call.response);
+    options.shutdown_callback = [](void* own) { const auto last = std::move(static_cast<Call*>(own)->self); };
+    call->self = call;
+    const Owned<aws_s3_meta_request, aws_s3_meta_request_release> running(
+        aws_s3_client_make_meta_request(client_.get(), &options));
+    if (!running) {
+      call->self.reset();
+      return {.error = aws_error_str(aws_last_error())};
+    }
+    if (signal_->await(request.patience, call->has_finished)) {
+      if (call->response.status != 0) has_succeeded_ = true;
+      return std::move(call->response);
+    }
+    aws_s3_meta_request_cancel(running.get());
+    // After a failed handshake, the TLS library is silent for up to half a minute.
+    const bool may_distrust = tls_.ctx != nullptr && !has_succeeded_;
+    return {.error = may_distrust
+                         ? "it gave no answer in time, or its certificate isn't trusted (see AWS_CA_BUNDLE)"
+                         : "it gave no answer in time"};
   }
 
-  void cancel() override { raise(is_cancelled_); }
+  void cancel() override { signal_->raise(signal_->is_cancelled); }
 
  private:
+  struct Signal {
+    void raise(bool& flag) {
+      const std::lock_guard lock(mutex);
+      flag = true;
+      changed.notify_all();
+    }
+    bool await(std::chrono::seconds patience, const bool& flag) {
+      std::unique_lock lock(mutex);
+      changed.wait_for(lock, patience, [&] { return flag || is_cancelled; });
+      return flag;
+    }
+
+    std::mutex mutex;
+    std::condition_variable changed;
+    bool is_cancelled = false;
+  };
+
   struct Call {
     static int on_headers(aws_s3_meta_request* /*request*/, const aws_http_headers* headers, int /*status*/,
                           void* own) {
@@ -122,17 +159,17 @@ class Transport final : public S3Transport {
       if (!was_answered) call.response.error = aws_error_str(result->error_code);
       if (result->error_response_body != nullptr)
         call.response.body = view(aws_byte_cursor_from_buf(result->error_response_body));
-      call.transport.raise(call.has_finished);
-    }
-    static void on_shutdown(void* own) {
-      Call& call = *static_cast<Call*>(own);
-      call.transport.raise(call.has_shut_down);
+      // The library repeats such a request, and keeps none of the answers.
+      if (result->error_code == AWS_ERROR_S3_REQUEST_TIME_TOO_SKEWED)
+        call.response = {.status = 403, .body = "<Error><Code>RequestTimeTooSkewed</Code></Error>"};
+      call.signal->raise(call.has_finished);
     }
 
-    Transport& transport;
+    std::shared_ptr<Signal> signal;
+    std::string body;
     S3Response response;
     bool has_finished = false;
-    bool has_shut_down = false;
+    std::shared_ptr<Call> self;
   };
 
   bool trust(const char* ca_file) {
@@ -157,17 +194,6 @@ class Transport final : public S3Transport {
     return message;
   }
 
-  bool await(std::chrono::seconds patience, const auto& is_over) {
-    std::unique_lock lock(mutex_);
-    return changed_.wait_for(lock, patience, is_over);
-  }
-
-  void raise(bool& flag) {
-    const std::lock_guard lock(mutex_);
-    flag = true;
-    changed_.notify_all();
-  }
-
   aws_allocator* const memory_ = aws_default_allocator();
   std::string region_;
   aws_uri endpoint_{};
@@ -177,9 +203,8 @@ class Transport final : public S3Transport {
   Owned<aws_client_bootstrap, aws_client_bootstrap_release> dialer_;
   Owned<aws_credentials_provider, aws_credentials_provider_release> credentials_;
   Owned<aws_s3_client, aws_s3_client_release> client_;
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  bool is_cancelled_ = false;
+  std::atomic<bool> has_succeeded_ = false;
+  const std::shared_ptr<Signal> signal_ = std::make_shared<Signal>();
 };
 
 }  // namespace
