@@ -10,9 +10,6 @@ namespace {
 
 // These count in reads of one block. A read of this many more blocks takes the disk as long as another.
 constexpr size_t kBlocksPerRead = 16;
-constexpr size_t kMaxRunning = 128;
-// A write waits behind the reads that the disk already has.
-constexpr size_t kMaxRunningBesideWrites = 12;
 // A log that has just written will write again before a deep queue has drained.
 constexpr Duration kWriteMemory = 50ms;
 constexpr size_t kMaxLoadingBlocks = 16384;
@@ -91,7 +88,8 @@ void BlockCache::poll(bool writing) {
   admit_ahead();
   if (!missed_.empty()) form_wave();
   if (writing) wrote_at_ = shared_.env.now;
-  start_loads(shared_.env.now < wrote_at_ + kWriteMemory ? kMaxRunningBesideWrites : kMaxRunning);
+  start_loads(shared_.env.now < wrote_at_ + kWriteMemory ? shared_.read_depth.get() : ReadDepth::kMost);
+  if (!loads_.empty()) shared_.read_depth.note_held_back();
 }
 
 // On a disk that others keep busy it still gets as many blocks as they do.

@@ -9,6 +9,7 @@
 #include "server/storage/log/catalog.h"
 #include "server/storage/log/layout.h"
 #include "server/storage/log/log.h"
+#include "server/storage/log/read_depth.h"
 
 namespace metalog::wal {
 
@@ -49,6 +50,7 @@ struct Shared {
   uint64_t purge_mark = kNoPurgeMark;
   Rounds rounds;
   PendingReads pending_reads;
+  ReadDepth read_depth;
   uint64_t disk_reads = 0;  // Of entries.
   uint64_t disk_read_bytes = 0;
   bool failed = false;

@@ -259,7 +259,10 @@ void Writer::start(Write& write) {
   written_bytes_total_ += write.bytes.size();
   File& file = write.kind == Write::Kind::kDraft ? *drafts_.file() : *write.image->file;
   file.start_durable_write(write.offset, write.bytes,
-                           [this, &write](const Status& status) { on_written(write, status); });
+                           [this, &write, began = shared_.env.now](const Status& status) {
+                             shared_.read_depth.note_write(shared_.env.now - began);
+                             on_written(write, status);
+                           });
 }
 
 void Writer::on_written(Write& write, const Status& status) {
