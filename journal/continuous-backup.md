@@ -76,5 +76,6 @@ A model that wrote none of it followed the manual on three hosts, and made about
 
 ## Left to do
 - A standby that keeps restoring, and `metalog promote`.
+- An archive of a bucket among the fixtures, when its format is released, and a fuzzer for its objects.
 - Compression, which needs a new version of the objects.
 - No test has used AWS itself, or any credentials but static keys.

@@ -67,6 +67,8 @@ class Seaweed:
             "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
             "AWS_ENDPOINT_URL": self.endpoint,
             "AWS_EC2_METADATA_DISABLED": "true",
+            # Clang 14's leak check guesses wrongly where a plugin's thread-local data lies, and crashes.
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":intercept_tls_get_addr=0",
         }
 
     def call(self, method: str, path: str, body: str = "") -> subprocess.CompletedProcess[bytes]:
