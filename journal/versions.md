@@ -36,6 +36,8 @@ Each version has its own queues and throttle, so a dead one slows no other. The 
 | with versions | 18, 65 ms | 23, 384, 407 ms |
 | with one URL, behind a balancer in Python | 104, 523 ms | 296, 3,637, 3,687 ms |
 
+On the same machine, a workflow of three steps took 30 ms from its start to its result, 33 ms with one version, and 32 ms with seventy. Those are medians of 300 each, one at a time and interleaved. The cost in throughput is unmeasured.
+
 ## Where this meets other features
 | feature | what happens |
 | --- | --- |
