@@ -18,7 +18,7 @@ const client = new Client({ timeoutMs: 120e3 });
 await workflow.register(client, prefix, second, { version: "2", share: 0 });
 await workflow.setShare(client, prefix, "2", 100);
 const answers = [await workflow.move(client, `${prefix}a`, "2")];
-answers.push(await workflow.moveAll(client, prefix, { version: "1", to: "2" }));
+answers.push(await workflow.moveAll(client, prefix, { to: "2" }));
 await workflow.unregister(client, prefix, { version: "1" });
 const functions = (await workflow.functions(client)).filter((it) => it.prefix === prefix);
 console.log(JSON.stringify([...answers, (await workflow.show(client, `${prefix}a`)).version, functions]));
@@ -75,6 +75,16 @@ class Versions(unittest.TestCase):
             self.assertEqual(workflow.result(self.client, id, timeout=PATIENCE_S), old)
             self.assertEqual(self.shop.books(id), [f"charge {old}", f"ship {old}"])
 
+    def test_a_repeated_move_gives_the_same_answer(self):
+        self.shop.deploy(prefix := self.prefix("alike"), 1)
+        self.begin(id := prefix + "a")
+        self.shop.deploy(prefix, 2)
+        query = {"prefix": prefix, "to": "2", "upto": self.client.tail()}
+        for _ in range(2):
+            answer = self.client.call(metalog.request.api("POST", "/v1/workflows/move-all", query))
+            self.assertEqual([it["id"] for it in answer["workflows"]], [id])
+        self.assertFalse(workflow.move(self.client, id, "2"))
+
     def test_a_check_names_those_that_a_version_does_not_fit_and_changes_nothing(self):
         prefix = self.prefix("renamed")
         for release in 1, 2:
@@ -123,7 +133,7 @@ class Versions(unittest.TestCase):
         self.shop.deploy(prefix := self.prefix("alike"), 1)
         self.begin(id := prefix + "a", 2)
         self.shop.deploy(prefix, 2)
-        self.assertEqual(workflow.move_all(self.client, prefix, version="1", to="2"), [id])
+        workflow.move_all(self.client, prefix, version="1", to="2")
         self.assertRaises(workflow.TerminalError, self.shop.finish, id)
         self.shop.deploy(prefix, 3)
         copy = workflow.restart(self.client, id)

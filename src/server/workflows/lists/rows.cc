@@ -119,7 +119,10 @@ class RowReader {
 
   void act(const Job& job, const Summary& row) {
     if (const std::string& to = query_.move_to; !to.empty()) {
-      if (or_none(row.traits.version) == to || row.version_seq > query_.upto) return job.finish({});
+      const bool has_it = or_none(row.traits.version) == to;
+      // An earlier attempt of this call may have moved it.
+      if (row.version_seq > query_.upto) return has_it ? list(job, row) : job.finish({});
+      if (has_it) return job.finish({});
       if (query_.routing->function_for(row.id, to) == nullptr)
         return fail(job, invalid("no function with a prefix of its ID has that version"));
     }
