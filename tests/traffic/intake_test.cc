@@ -68,7 +68,7 @@ TEST_F(IntakeTest, AFloodWaitsAndIsMarkedWhileAQuietTenantPasses) {
   offer(kQuiet, 1);
   offer(kLoud, 10 * kTurnRequests);
   for (size_t served = counts(kLoud).served; turn(); served = counts(kLoud).served) {
-    EXPECT_LE(counts(kLoud).served - served, kTurnRequests / 4 + 1);
+    EXPECT_LE(counts(kLoud).served - served, kTurnRequests / 8 + 1);
     EXPECT_EQ(offer(kQuiet, 8), 0);
   }
   EXPECT_EQ(counts(kLoud).served, 10 * kTurnRequests);
@@ -93,14 +93,19 @@ TEST_F(IntakeTest, ATenantsQuietEngineIsNotMarkedForItsLoudOne) {
 
 TEST_F(IntakeTest, ASteadyTenantKeepsItsRateBesideTwelveFloods) {
   constexpr size_t kUsual = kTurnRequests / 2;
-  for (int i = 0; i < 5000; ++i, turn()) offer(kQuiet, kUsual);
+  for (int i = 0; i < 10'000; ++i, turn()) offer(kQuiet, kUsual);
+  for (uint64_t id = 3; id < 15; ++id) offer(TenantId{id}, 100);
+  std::array<size_t, 15> replaced{};
   for (int i = 0; i < 2000; ++i, turn()) {
     offer(kQuiet, kUsual);
-    for (uint64_t id = 3; id < 15; ++id) offer(TenantId{id}, 8);
+    for (uint64_t id = 3; id < 15; ++id) {
+      const size_t served = counts(TenantId{id}).served;
+      offer(TenantId{id}, served - std::exchange(replaced[id], served));
+    }
   }
-  EXPECT_GE(counts(kQuiet).served, 6999 * kUsual);
+  EXPECT_GE(counts(kQuiet).served, 11'999 * kUsual);
   EXPECT_EQ(counts(kQuiet).marked, 0);
-  EXPECT_GE(12 * counts(TenantId{3}).served, 2000 * kTurnRequests / 5);
+  EXPECT_GE(12 * counts(TenantId{3}).served, 2000 * kTurnRequests / 10);
 }
 
 TEST_F(IntakeTest, ATenantPaysForWhatItsRequestsTurnOutToCost) {

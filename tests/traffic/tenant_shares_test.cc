@@ -101,12 +101,12 @@ class Weights : public testing::Test, protected Loop {
   }
 };
 
-TEST_F(Weights, AFloodGetsAQuarterHoweverLongItLasts) {
+TEST_F(Weights, AFloodGetsAnEighthHoweverLongItLasts) {
   run(10s, 60);
   for (int minutes = 0; minutes < 10; ++minutes) {
     run(1min, 60, 1, 40);
-    EXPECT_GE(shares.weight(kSteady), 0.57);
-    EXPECT_EQ(shares.weight(TenantId{1}), 0.25);
+    EXPECT_GE(shares.weight(kSteady), 0.55);
+    EXPECT_EQ(shares.weight(TenantId{1}), 0.125);
     EXPECT_FALSE(shares.is_heavy(kSteady));
     EXPECT_TRUE(shares.is_heavy(TenantId{1}));
   }
@@ -116,7 +116,7 @@ TEST_F(Weights, TwelveFloodersGetNoMoreThanOne) {
   run(10s, 40);
   run(10s, 40, 12, 5);
   EXPECT_GE(shares.weight(kSteady), 0.4);
-  EXPECT_NEAR(12 * shares.weight(TenantId{1}), 0.25, 0.01);
+  EXPECT_NEAR(12 * shares.weight(TenantId{1}), 0.125, 0.01);
 }
 
 TEST_F(Weights, NeitherATakeoverNorAFloodsEndMakesARiser) {
@@ -141,7 +141,7 @@ TEST_F(Weights, ATenantThatBeginsToFloodLosesWhatItHadEarned) {
     shares.note_marked(kSteady, 5 * 50 * kRequestCost);
     run(50ms, 100);
   }
-  EXPECT_EQ(shares.weight(kSteady), 0.25);
+  EXPECT_EQ(shares.weight(kSteady), 0.125);
 }
 
 }  // namespace

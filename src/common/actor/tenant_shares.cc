@@ -5,12 +5,15 @@ namespace {
 
 constexpr Duration kPeriod = 50ms;
 constexpr double kPeriodsLately = 1s / kPeriod;
+// Work at the present rate for so long is added to a loop's past, or the luck of its first moments would be
+// earned for good.
+constexpr double kPeriodsToEarn = 3s / kPeriod;
 constexpr Duration kMemory = 1min;
 // A flood that is being held back is marked only in bursts.
-constexpr double kCostOfAMark = 2;
+constexpr double kCostOfAMark = 4;
 constexpr Duration kActiveFor = 2s;
 constexpr Duration kForgottenAfter = 5 * kMemory;
-constexpr double kClaimantsPart = 0.25;
+constexpr double kClaimantsPart = 0.125;
 constexpr double kTimesTheUsual = 1.5;
 // Of the mean. So a rival is spared once it gets a quarter less, and chance spares none of a tenant's
 // equal engines.
@@ -77,8 +80,7 @@ void TenantShares::review() {
   review_at_ = env_.now + kPeriod;
 }
 
-// A second at the present rate is added to the past, or the luck of a loop's first moments would be earned
-// for good.
+// A second of no work is added to the past, so on a new loop every tenant begins as a riser.
 bool TenantShares::is_above_its_rate(const Share& share) const {
   return share.work.lately > kTimesTheUsual * share.work.all / (periods_ + kPeriodsLately);
 }
@@ -90,9 +92,11 @@ void TenantShares::weigh(const Work& sum) {
   claimants_ = 0;
   for (auto& [tenant, share] : shares_) {
     const double part = share.work.lately / sum.lately;
-    const double past = sum.all + kPeriodsLately * sum.lately + (share.is_active ? 0 : share.work.all);
-    share.is_riser = part > kTimesTheUsual * share.work.all / past && is_above_its_rate(share);
-    share.weight = std::max(share.work.all - kCostOfAMark * share.marked, 0.0) / past;
+    const double all = sum.all + (share.is_active ? 0 : share.work.all);
+    const double usual_part = share.work.all / (all + kPeriodsLately * sum.lately);
+    share.is_riser = part > kTimesTheUsual * usual_part && is_above_its_rate(share);
+    share.weight =
+        std::max(share.work.all - kCostOfAMark * share.marked, 0.0) / (all + kPeriodsToEarn * sum.lately);
     claimants_ +=
         share.weight < kClaimantsPart && part > std::max(kTimesTheUsual * share.weight, negligible) ? 1 : 0;
   }
@@ -109,10 +113,11 @@ void TenantShares::find_heavy(const Work& sum) {
     mean += share.work.recent / sum.recent * share.work.recent / share.weight;
     risen += share.is_riser ? share.work.lately / sum.lately : 0;
   }
-  const bool has_flood = risen > kClaimantsPart / 2;
+  const bool has_flood = risen > kClaimantsPart;
   for (auto& [tenant, share] : shares_) {
-    share.is_heavy =
-        share.work.recent / share.weight >= kHeavyTenant * mean && (!has_flood || is_above_its_rate(share));
+    const bool is_steady =
+        !is_above_its_rate(share) && share.work.lately / sum.lately <= kTimesTheUsual * share.weight;
+    share.is_heavy = share.work.recent / share.weight >= kHeavyTenant * mean && !(has_flood && is_steady);
   }
 }
 

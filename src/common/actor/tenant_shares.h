@@ -1,8 +1,8 @@
 // What part of a loop each tenant is owed, and who takes more than that.
 //
-// A tenant's weight is its part of the last minute's work, less twice what of that was marked. So a steady
-// tenant keeps its rate when others flood, and a flood earns little however long it lasts. Those that bring
-// far more than they have earned share a quarter.
+// A tenant's weight is its part of the last minute's work, less four times what of that was marked. So a
+// steady tenant keeps its rate when others flood, and a flood earns little however long it lasts. Those that
+// bring far more than they have earned share an eighth.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -88,7 +88,7 @@ class TenantShares {
   Share* latest_ = nullptr;
   TenantId latest_tenant_{};
   size_t active_ = 0;
-  size_t claimants_ = 0;  // Of the quarter.
+  size_t claimants_ = 0;  // Of the eighth.
   double periods_ = 0;    // The reviews, which fade as `Work::all` does.
   Time reviewed_at_;
   Time review_at_;

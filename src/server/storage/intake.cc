@@ -6,7 +6,7 @@ namespace {
 // Long turns are cheaper, and a lone tenant's delay nobody else.
 constexpr double kTurnsOfALoneTenant = 4;
 // A turn has a cost of its own, so the lines together get this part of one, however light their tenants are.
-constexpr double kLeastPartOfTheLines = 0.25;
+constexpr double kLeastPartOfTheLines = 0.125;
 // A steady tenant may save its parts for so many turns.
 constexpr int64_t kTurnsOfABurst = 4;
 constexpr int64_t kMostTurnsOfDebt = 4;

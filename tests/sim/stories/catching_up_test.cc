@@ -88,6 +88,27 @@ TEST_F(CatchingUp, EndsUnderALoadThatKeepsThePeersBusy) {
   load.finish();
 }
 
+TEST_F(CatchingUp, YieldsToItsLoopsUsersUnlessAQuorumWaitsForIt) {
+  load.finish();
+  Host& host = lost.host();
+  host.options.min_turn_delay = host.options.max_turn_delay = 3ms;
+  lost.boot();
+  const auto pulled_beside_a_user = [&](int milliseconds) {
+    const double before = host.metric("storage_pulled_bytes_total");
+    for (int ms = 0; ms < milliseconds; ++ms, load.run_for(1ms, 1))
+      engine(0).host().env().send(host.address(),
+                                  wire::Fetch{.route = {.engine = engine(0).host().address()}});
+    return host.metric("storage_pulled_bytes_total") - before;
+  };
+  pulled_beside_a_user(250);
+  const double paced = pulled_beside_a_user(150);
+  EXPECT_THAT(paced, testing::AllOf(testing::Gt(2 * kMiB), testing::Lt(14 * kMiB)));
+  cluster.drop({.types = {storage::Replicate::kType, storage::Pulled::kType},
+                .to = {cluster.storage(0).loops[0], cluster.storage(1).loops[0]}});
+  pulled_beside_a_user(110);
+  EXPECT_GT(3 * pulled_beside_a_user(50), 1.5 * paced);
+}
+
 TEST_F(CatchingUp, ThePeersFreeWhatIsTrimmedAsItIsCopied) {
   load.finish();
   trim(SeqNum(500));

@@ -1,4 +1,5 @@
 // Reads of records that the log's newest part has moved past.
+#include "common/wire/watermark.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -62,6 +63,40 @@ TEST_P(ColdFlood, AnotherTenantsReadPassesIt) {
   EXPECT_LE(finished.size(), kTags / 3);
   cluster.run_until(
       "the replays", [&] { return finished.size() + 1 == kTags; }, 120s);
+}
+
+TEST_P(ColdFlood, IsToldToWaitInItsClient) {
+  Host& host = engine(0).host();
+  Host& socket =
+      cluster.world().add_host("reader", make_address(Role::kClient, 0), nullptr, {.fresh_address = true});
+  Duration longest{};
+  socket.on_receive = [&](Address /*from*/, const Message& message) {
+    if (const auto crowded = message.as<wire::Crowded>())
+      longest = std::max<Duration>(longest, 1ms * crowded->queued_ms);
+  };
+  socket.send(host.address(), wire::Resume{.wishes = wire::Resume::kTellCrowded});
+  const auto read = [&](size_t first, size_t end) {
+    for (size_t i = first; i < end; ++i, cluster.run_for(200us))
+      socket.send(host.address(), wire::Read{.request = i, .limit = 1, .tag = Bytes(text("old", i))});
+    cluster.run_for(3s);
+  };
+  read(0, 16);
+  EXPECT_EQ(longest, 0s) << "a slow disk is no queue";
+  read(16, 1000);
+  EXPECT_GE(longest, 300ms);
+  socket.crash();
+}
+
+TEST_P(ColdFlood, LeavesTheDiskSoonAfterItsCallersHaveGone) {
+  Host& primary = cluster.primary(0).host();
+  DiskOptions& disk = cluster.primary(0).disk().options;
+  disk.min_latency = disk.max_latency = 1s;
+  for (size_t i = 0; i < kTags; ++i, cluster.run_for(100us))
+    engine(0).start(Read{.tag = text("old", i)}, 500ms);
+  cluster.run_for(500ms);
+  ASSERT_GT(primary.metric("storage_queued_fetches"), kTags / 2);
+  cluster.run_for(5s);
+  EXPECT_EQ(primary.metric("storage_queued_fetches"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutGateways, ColdFlood, testing::Bool());

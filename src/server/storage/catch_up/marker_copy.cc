@@ -72,7 +72,7 @@ SavedHolds MarkerCopy::holds() const {
   return saved;
 }
 
-MarkerCopy::Stage MarkerCopy::poll() {
+MarkerCopy::Stage MarkerCopy::poll(bool is_urgent) {
   HeldFile& file = holds_.file();
   if (const Status status = file.poll(context_.log.reserve_bytes() / 2); !status) {
     context_.env.log(Severity::kWarning,
@@ -86,7 +86,8 @@ MarkerCopy::Stage MarkerCopy::poll() {
     return Stage::kDone;
   }
   // It asks for no page while the last one is unwritten or unpaid, and the source isn't to blame for that.
-  const bool pauses = file.congested() || (ask_at_ <= heard_at_ && !context_.may_work_in_background());
+  const bool pauses =
+      file.congested() || (!is_urgent && ask_at_ <= heard_at_ && !context_.may_work_in_background());
   if (pauses) heard_at_ = context_.env.now;
   // On a slow link each repeat brings another page, which delays the next one further.
   const Duration way = context_.env.frames.timeout(source_) + std::min(2 * page_time_, kLongestWay);

@@ -27,7 +27,7 @@ class MarkerCopy {
   Address source() const { return source_; }
   void on_page(Address from, const PulledMarkers& page);
   void on_page(Address from, const PulledHeld& page);
-  Stage poll();
+  Stage poll(bool is_urgent);  // Otherwise it is background work.
   // Once it is done.
   SavedHolds holds() const;
   const SavedOutcomes& outcomes() const { return outcomes_; }

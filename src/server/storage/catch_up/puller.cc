@@ -229,21 +229,18 @@ void Puller::pull_page() {
     leave_window();
     return pull(end, context_.log.exhausted() ? 0 : kFirstPageBytes);
   }
-  const bool is_urgent = is_awaited();
-  const std::optional<uint32_t> page_bytes =
-      context_.pull_window.take_page(replica_log_.shard(), context_.env.now,
-                                     is_urgent                           ? PullWindow::Claim::kUrgent
-                                     : context_.may_work_in_background() ? PullWindow::Claim::kInTurn
-                                                                         : PullWindow::Claim::kLater);
+  using Claim = PullWindow::Claim;
+  const Claim usual = context_.may_work_in_background() ? Claim::kInTurn : Claim::kLater;
+  const std::optional<uint32_t> page_bytes = context_.pull_window.take_page(
+      replica_log_.shard(), context_.env.now, is_awaited() ? Claim::kUrgent : usual);
   in_line_ = !page_bytes;
   if (page_bytes) pull(end, *page_bytes);
 }
 
-// The shard takes no appends until this replica has caught up: it is the new primary, or a quorum needs it.
 bool Puller::is_awaited() {
   const ShardState& shard = replica_log_.ordering();
   const bool has_moved = std::exchange(seen_ordered_, shard.ordered.length) != shard.ordered.length;
-  if (has_moved || announced_.length <= shard.ordered.length) ordered_at_ = context_.env.now;
+  if (has_moved || primarys_end_ <= shard.ordered.length) ordered_at_ = context_.env.now;
   return shard.primary == context_.env.self || context_.env.now > ordered_at_ + kLongestUsualCut;
 }
 

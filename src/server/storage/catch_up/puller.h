@@ -39,6 +39,11 @@ class Puller {
   // The primary has sent it this much, or may have. What it lacks of that waits for its disk, its loop or
   // its link, and would do so under any primary.
   Offset deferred(Epoch epoch) const;
+  // The primary's log is this long. Call it even while the replica takes no batches.
+  void note_primarys_end(Offset end) { primarys_end_ = end; }
+  // Whether the shard may take no appends until this replica has caught up: it is the new primary, or a
+  // quorum needs it. Call it in every turn of a catch-up.
+  bool is_awaited();
   // If so, it needs a poll in every turn.
   bool is_in_line() const { return in_line_; }
 
@@ -56,7 +61,6 @@ class Puller {
   void pause_stream(bool is_paused);
   void take_remnant();
   void pull_page();
-  bool is_awaited();
   void pull(Offset from, uint32_t limit_bytes);
 
   Context& context_;
@@ -65,6 +69,7 @@ class Puller {
   EpochOffset announced_;  // The longest log that a primary has shown.
   EpochOffset deferred_;   // The last batch that came while the disk was behind.
   Offset seen_end_;
+  Offset primarys_end_;
   Offset seen_ordered_;
   Time ordered_at_;  // When no entry was last seen to wait for a cut.
   std::array<Offset, 2> peers_begins_;
