@@ -169,7 +169,7 @@ class StorageTwins : public Story {
   Host& start_twin_of(const Host& first) {
     return cluster.world().add_host("twin", first.address(), [this](Env& env) {
       return make_storage(env,
-                          {cluster.state().members(), cluster.options().log, cluster.options().index, 0});
+                          {cluster.state().members(), cluster.options().log, cluster.options().index, {}});
     });
   }
 };
