@@ -67,6 +67,9 @@ These are the servers' own counts in the deep job at full size, aged with reads,
 
 The rest are the passes' reads, and the filter of request IDs, which errs for about one append in twenty. The model expected 0.5 in wakes. The likely reason is the job's 4 MiB of memory for pages, which 800 replays overflow before their appends have settled.
 
+Through the Python SDK, a signal that wakes a cold workflow for one step took 2.6, 2.8, 3.2 and 3.8 reads in its first four wakes. Without pages it took 2.2, 4.4, 7.1 and 9.6 (measured once, with 4,000 workflows and tiny caches).
+About 0.6 of each are reads of the log, probably of the input, which a signal's admission looks up by its ID.
+
 ## What the design missed
 
 ### Appends that no read precedes
@@ -91,7 +94,15 @@ A page now knows whether `from` is one of its tag's records. Once that is trimme
 
 ### A log that fits in memory
 A held tag gets its page shortly before its records leave `storage.recent`, so a workflow that ran quickly and then slept has a warm first resume. At first that was when they had come halfway. A third of the short log's held shipments live that long.
-With that, and a look at the table before each fetch, pages took about 11% of storage's CPU on the short log with holds. Now a birth waits until the last 16 MiB, and a loop asks the table first only while its fetches wait for pages. Together those gave 3%, and under 1% without holds (measured by perf, in runs of 8 s).
+
+| on the short log, by perf on a busy machine | pages' share of storage's CPU |
+| --- | --- |
+| without holds | under 1% |
+| with holds, at first, after 8 s | 11% |
+| A birth waits until the last 16 MiB, and a loop asks the table first only while its fetches wait for pages. | 3% after 8 s, and 10% after 30 s |
+| A batch's slots are looked up in a tight loop first, so that their cache misses overlap. | 6% after 60 s |
+
+Each is measured once. The share grows at first since a tenth of those shipments are never released, and fill the table.
 
 On a deep log it pays to ask the table first, since the index asks all its filters before it gives up.
 
@@ -116,7 +127,7 @@ In the simulator, an answer from a page is compared with the general path's. `Pa
 Its three seeds caught each of seven planted bugs: a link or a record that marks nothing, a record that passes an open link, a release that revokes nothing, and no check for trims, forgettings or erasures. 900 further seeds found no difference.
 
 ## What is still open
-- Lookups by ID, as guarded appends and signals make them, still use the index. The deep job hasn't been run through the SDKs' workflows.
+- Lookups by ID, as guarded appends and signals make them, still use the index. The deep rate hasn't been measured through the SDKs.
 - A restart forgets the births that were waiting, and nothing fills a page that it left behind until the tag is used. Such a workflow's first resume is partly or wholly cold.
 - A page begins after a record of over 64 KiB, so a workflow with one replays from the log.
 - Two copies of pages make seven times the payload for each replica, where the aim is five.

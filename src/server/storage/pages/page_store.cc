@@ -190,6 +190,10 @@ bool PageStore::is_on() const {
 
 bool PageStore::has_slots(ShardId shard) const { return parts_->totals(shard).slots > 0; }
 
+void PageStore::prefetch(ShardId shard, std::span<const uint64_t> keys) const {
+  if (const PageTable* table = parts_->table(shard)) table->prefetch(keys);
+}
+
 std::optional<PageSlot> PageStore::find(ShardId shard, uint64_t key) const {
   const PageTable* table = parts_->usable(shard);
   const PackedSlot slot = table != nullptr ? table->find(key) : PackedSlot();

@@ -4,8 +4,10 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "common/base/memory.h"
 #include "server/storage/pages/page_types.h"
 
 namespace metalog::storage {
@@ -47,6 +49,14 @@ class PageTable {
     const Part& part = parts_[part_of(key)];
     const auto found = part.find(key);
     return found == part.end() ? PackedSlot() : found->second;
+  }
+  // The map can't prefetch. But in a tight loop its cache misses overlap, and that leaves the slots in the
+  // cache.
+  [[gnu::flatten]] void prefetch(std::span<const uint64_t> keys) const {
+    for (const uint64_t key : keys) prefetch_memory(&parts_[part_of(key)]);
+    size_t found = 0;
+    for (const uint64_t key : keys) found += parts_[part_of(key)].count(key);
+    asm volatile("" : : "r"(found));
   }
   // Returns what was there.
   PackedSlot put(uint64_t key, const PackedSlot& slot);

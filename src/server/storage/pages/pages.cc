@@ -35,6 +35,7 @@ struct Pages::Parts {
   Filler filler{context, replica_log, shelf};
   PageAnswerer answerer{context, shelf, filler};
   Chores chores{context, replica_log, shelf, filler};
+  std::vector<uint64_t> keys;  // Room for those of one batch.
 };
 
 Pages::Pages(Context& context, const ReplicaLog& replica_log)
@@ -163,7 +164,13 @@ void Pages::Parts::fall_behind(uint64_t key, bool has_slot) {
 void Pages::on_settled(std::span<const TaggedPosting> postings, Offset by) {
   Parts& parts = *parts_;
   if (!parts.store.is_on()) return;
-  const bool may_open = parts.shelf.is_keeper() && parts.store.has_slots(parts.shard);
+  const bool has_slots = parts.store.has_slots(parts.shard);
+  if (has_slots) {
+    parts.keys.clear();
+    for (const auto& [tag, posting] : postings) parts.keys.push_back(slot_key(tag));
+    parts.store.prefetch(parts.shard, parts.keys);
+  }
+  const bool may_open = has_slots && parts.shelf.is_keeper();
   for (const auto& [tag, posting] : postings) {
     const uint64_t key = slot_key(tag);
     CachedPage* cached = parts.shelf.peek(key);
