@@ -23,7 +23,7 @@ These runs lasted 8 s after 8 s of warm-up, and each row adds to the one before 
 | six loops, and no thread on the core of the disk's interrupts | 5.6, 5.7 | 10.4, 11.4 |
 | six loops, and no witnesses (only a bound) | 4.7, 4.8 | 10.4, 9.8 |
 
-- **More loops used to make the tail worse,** since more merges coincided: nine gave 28.0 and 31.5 ms before the pace. With it they help, because each turn is shorter.
+- **The row with nine loops flatters them.** Each loop gets fewer postings, so their first merges come only after about 19 s, and those runs had ended by then. Runs with merges are [below](#beside-050). Without the pace such runs gave 28.0 and 31.5 ms.
 - Keeping threads off the interrupts' core is the operator's to do, with `taskset`. Nothing is pinned.
 
 ## How the pace works
@@ -52,7 +52,45 @@ These lasted 3.5 s after 6 s, with 36,000 functions.
 | twelve loops and the pace, with periods of at most 1.2 ms | 1,172, 1,194 | 12.3, 10.8 | 60 to 65% | 1,300 |
 
 So `--cores` now gives three storage loops for eight cores, up to nine, and an engine for four. Twelve lose on this disk, whose syncs then take 2.3 to 2.9 ms.
+The periods used to grow with the round trip, up to 3 ms, to save CPU. That is gone. On six busy cores, where it should have paid, 0.6 ms gave 460, 343 and 418 thousand steps/s against 439, 377 and 395.
 A cluster's shape is fixed, so `up --cores` on one that an earlier release made now keeps that shape and says so. It used to refuse any difference.
+
+## Beside 0.5.0
+[Performance](../docs/performance.md#one-machine) has three runs by turns, of a build with all these changes and the trials of the next section switched on. The idle runs had them off.
+
+| | ratios to 0.5.0 | aim |
+| --- | --- | --- |
+| the peak | 1.29, 1.11 (a disturbed host), 1.30 | 1.3 |
+| the appends' p99 at 750,000 | 0.43, 0.76 (disturbed), 0.33 | 0.35, or 10 ms |
+| an idle append | 0.89, 0.94, 0.84 | 0.75 |
+
+The worst appends now take 18 to 22 ms in most seconds, and 30 to 45 while all loops merge.
+
+## The witnesses' share
+Traces give an append's legs, as medians in ms.
+
+| | to the primary | to a follower | the record's sync | to the cut | its commit | to the engine |
+| --- | --- | --- | --- | --- | --- | --- |
+| idle | 0.02 | 0.11 | 0.29 | 0.04 | 0.60 | 0.02 |
+| idle, with data in memory | 0.02 | 0.09 | 0.08 | 0.04 | 0.25 | 0.02 |
+| idle, on a slower day | 0.03 | 0.13 | 0.35 | 0.05 | 0.75 | 0.05 |
+| that day, without witnesses | 0.03 | 0.13 | 0.35 | 0.04 | 0.44 | 0.03 |
+| that day, with every loop polling all the time | 0.01 | 0.07 | 0.39 | 0.03 | 0.57 | 0.01 |
+| 750,000 a second, six loops | 0.56 | 0.46 | 1.34 | 0.70 | 1.98 | 0.25 |
+| that, without witnesses | 0.56 | 0.45 | 1.16 | 0.72 | 0.75 | 0.25 |
+
+**So the parallel write isn't free on one machine.** A commit puts six writes and their flushes through one disk's single queue, in place of three, and the disk counted ten flushes for each step. The leader also wakes five loops one after the other.
+Only dropping the witnesses reaches the aim here. Machines with a disk each should come nearer to it, but weren't measured.
+
+These were tried, and none was kept. They are in the commit "Keep the trials of quicker witnesses in the history".
+
+| trial | result |
+| --- | --- |
+| Storage polls until its records are ordered; the leader sends before it writes; and it sends to witnesses first | An idle append took 1.49, 1.31 and 1.56 ms, against 1.57, 1.25 and 1.33. |
+| Sequencers poll after a fence; witnesses write one block in place of two; only f+1 of them are asked at once | Each was within the noise of two runs, about 0.1 ms. |
+| All of those, switched every 0.2 s within one run | Together they seemed to gain 5 to 8%. The slices were misaligned with the traces' clock, so that is only inferred. |
+| A witness has three files, and two writes in flight | The commit took 1.58 ms in place of 1.79 at 750,000, and the p99 was 13.8 against 12.7. That isn't worth a format. |
+| Periods of 0.15 ms for sequencers and 0.25 for storage | The median was 5.1 ms against 5.3, and the p99 15.1 against 13.8, for 4% more CPU. |
 
 ## The generator
 It takes 2.2 µs a step on one thread, 3.8 on eight at the peak, and 7.5 at 750,000, where its turns are tiny. Its profile is flat: no function has 6%.

@@ -75,7 +75,7 @@ These are three runs each by turns on a quiet machine of 32 cores, with the comm
 | the peak, in steps/s | 1.20M to 1.26M | 1.21M to 1.23M |
 | append at the peak, median | 14.8 to 15.5 ms | 14.3 to 14.8 ms |
 
-The aim for the idle append was 0.75 times, and 0.87 misses it. The cause wasn't traced. One guess is that six syncs at once share the machine's one disk, and another that a witness writes two blocks. The product wasn't measured on separate machines.
+The aim for the idle append was 0.75 times, and 0.87 misses it. [Traces](pacing-the-index.md#the-witnesses-share) put that down to six syncs at once on the machine's one disk. The product wasn't measured on separate machines.
 
 ## The models
 `witnesses.pml` and `successors.pml` hold in CI's six searches, of 0.2M to 1.1M states, and fail without each of 14 rules. `--deep` has a fifteenth. Their bounds are two to four witnesses, two to four entries and one to three power cuts.

@@ -1,4 +1,5 @@
 #include "log/rig.h"
+#include "server/storage/log/read_depth.h"
 
 namespace metalog {
 namespace {
@@ -166,6 +167,23 @@ TEST(LogSpace, AStalledDiskCongestsButTakesAppends) {
   EXPECT_TRUE(rig.holds_all());
   ASSERT_TRUE(rig.sync());
   EXPECT_FALSE(rig.log->congested());
+}
+
+TEST(ReadDepth, GrowsOnlyWhileReadsWaitAndWritesStayQuick) {
+  wal::ReadDepth depth;
+  const auto write = [&](int count, Duration took, bool reads_wait) {
+    for (int i = 0; i < count; ++i) {
+      if (reads_wait) depth.note_held_back();
+      depth.note_write(took);
+    }
+    return depth.get();
+  };
+  EXPECT_EQ(write(500, 1ms, false), wal::ReadDepth::kLeast);
+  EXPECT_EQ(write(500, 2ms, true), wal::ReadDepth::kMost);
+  EXPECT_EQ(write(40, 10ms, true), wal::ReadDepth::kLeast);
+  // The disk itself has become that slow.
+  EXPECT_EQ(write(500, 10ms, true), wal::ReadDepth::kMost);
+  EXPECT_EQ(write(1000, 10ms, false), wal::ReadDepth::kLeast);
 }
 
 }  // namespace

@@ -208,7 +208,7 @@ TEST(Pauses, ALongRoundTripEndsThemOnANetworkAndLengthensThemOnOneMachine) {
   EXPECT_EQ(frames.pause(now, true).until, now + tuning.longest_period);
   hear(5ms);
   EXPECT_EQ(frames.pause(now, false).until, now);
-  EXPECT_GT(frames.pause(now, true).until, now + 2ms);
+  EXPECT_EQ(frames.pause(now, true).until, now + tuning.longest_period * 3 / 2);
   // Once the queues are gone, the round trip is at most both ends' pauses.
   hear(50ms);
   for (int i = 0; i < 15; ++i) hear(2 * (frames.pause(now, true).until - now));
