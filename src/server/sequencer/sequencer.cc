@@ -12,7 +12,6 @@
 #include "server/sequencer/health/sightings.h"
 #include "server/sequencer/leader.h"
 #include "server/sequencer/whole_fences.h"
-#include "common/base/slices.h"
 
 namespace metalog {
 namespace {
@@ -49,7 +48,6 @@ class Sequencer final : public Actor {
     if (answer_probe(env_, log_.committed(), from, message) || whole_fences_.receive(from, message)) return;
     if (const auto request = message.as<wire::FenceRequest>()) {
       ++fences_;
-      fenced_at_ = env_.now;
       env_.send(from, raft_.fence(*request));
     } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
@@ -82,8 +80,7 @@ class Sequencer final : public Actor {
     const Time watch_due = leader_watch_.poll();
     const Time raft_due = raft_.flush();
     follow_role();
-    const bool kPoll = sliced(env_.now, kPollF);
-    env_.awaits_answer = (raft_.leading() && log_.last() > log_.commit()) || (kPoll && env_.now < fenced_at_ + 300us);
+    env_.awaits_answer = raft_.leading() && log_.last() > log_.commit();
     publisher_.ask_for_tags(publisher_.tags_wanted());
     return std::min(
         {publisher_.poll(), carrier_due, clock_.wake_for(std::min({leader_due, watch_due, raft_due}))});
@@ -216,7 +213,6 @@ class Sequencer final : public Actor {
   Time hand_over_by_ = kNever;
   entry::Cut cut_;
   uint64_t cuts_ = 0;
-  Time fenced_at_{};
   uint64_t fences_ = 0;
 };
 

@@ -6,7 +6,6 @@
 #include "common/actor/small_file.h"
 #include "server/storage/index/upkeep/job.h"
 #include "server/storage/trouble.h"
-#include "common/base/slices.h"
 
 namespace metalog::storage {
 namespace {
@@ -96,30 +95,16 @@ void Keeper::follow(const State& state) {
 }
 
 Time Keeper::poll() {
-  if (!is_needed_ || is_opening_ || (has_failed_ && is_writing())) return kNever;
-  if (std::exchange(has_failed_, false)) fall_back();
+  if (!is_needed_ || is_busy_) return kNever;
   if (env_.now < retry_at_) return retry_at_;
-  static const bool kOne = knob("ONE");
-  if (kOne && is_writing()) return kNever;
   if (!is_open()) {
     open();
   } else if (is_changed_) {
-    const auto is_free = [&](const Slot& slot) { return !slot.is_busy && &slot != synced_.slot; };
-    if (const auto slot = std::ranges::find_if(slots_, is_free); slot != slots_.end()) write(*slot);
-  } else if (!is_writing()) {
+    write();
+  } else {
     answer();
   }
   return kNever;
-}
-
-// The record may have outgrown a full disk. It answers again once it can write the one before. A write that
-// failed may be on the disk all the same, so its generation isn't used again.
-void Keeper::fall_back() {
-  const uint64_t generation = record_.generation;
-  record_ = decode<Record>(synced_.content).value();
-  record_.generation = generation;
-  has_followed_ = false;
-  is_changed_ = true;
 }
 
 void Keeper::confirm(const Leaders& leaders, const wire::LogEnd& end, bool is_blank) {
@@ -144,8 +129,7 @@ void Keeper::answer() {
 Result<Keeper::Opened> Keeper::open_files(Disk& disk, const FileFormat& format, bool may_give_up) {
   Opened opened;
   bool has_lost_one = false;
-  for (size_t i = 0; i < kFiles.size(); ++i) {
-    const char* name = kFiles[i];
+  for (const char* name : kFiles) {
     const Result<std::string> content = read_whole_file(disk, name);
     if (!content && content.failure().error_number != ENOENT && !may_give_up) return content.failure();
     has_lost_one |= !content;
@@ -155,9 +139,7 @@ Result<Keeper::Opened> Keeper::open_files(Disk& disk, const FileFormat& format, 
     const Status is_ours = check_format(envelope.format, format, name);
     if (!is_ours && !may_give_up) return is_ours.failure();
     std::optional<Record> record = is_ours ? decode<Record>(envelope.content) : std::nullopt;
-    if (!record || record->generation <= opened.record.generation) continue;
-    opened.record = std::move(*record);
-    opened.newest = i;
+    if (record && record->generation > opened.record.generation) opened.record = std::move(*record);
   }
   opened.record.is_blank |= has_lost_one;
   for (size_t i = 0; i < kFiles.size(); ++i) {
@@ -175,53 +157,53 @@ Result<Keeper::Opened> Keeper::open_files(Disk& disk, const FileFormat& format, 
 }
 
 void Keeper::open() {
-  is_opening_ = true;
+  is_busy_ = true;
   tag_index::start_job(
       env_.disk(),
       [&disk = env_.disk(), format = format_of(env_), may_give_up = is_registered_] {
         return open_files(disk, format, may_give_up);
       },
       [this](Result<Opened> opened) {
-        is_opening_ = false;
         finish(opened ? Status() : opened.failure());
         if (!opened) return;
-        for (size_t i = 0; i < slots_.size(); ++i) slots_[i].file = std::move(opened->files[i]);
+        files_ = std::move(opened->files);
         record_ = std::move(opened->record);
-        synced_ = {&slots_[opened->newest], record_.generation, encoded(record_)};
-        // The next boot will find all files, and must still know that one was lost.
+        synced_ = encoded(record_);
+        // The next boot will find both files, and must still know that one was lost.
         is_changed_ = record_.is_blank && record_.generation > 0;
       });
 }
 
-void Keeper::write(Slot& slot) {
+void Keeper::write() {
   ++record_.generation;
   std::string content = encoded(record_);
   const std::string bytes = with_checksum({format_of(env_), content});
-  size_t size_bytes = (bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-  if (size_bytes > slot.memory_bytes) slot.memory = allocate_block_memory(slot.memory_bytes = size_bytes);
-  char* const memory = slot.memory.get();
-  std::memset(memory + bytes.copy(memory, size_bytes), 0, size_bytes - bytes.size());
-  if (sliced(env_.now, kKeepB)) size_bytes = kBlockBytes;
+  const size_t size_bytes = (bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  if (size_bytes > memory_bytes_) memory_ = allocate_block_memory(memory_bytes_ = size_bytes);
+  std::memset(memory_.get() + bytes.copy(memory_.get(), size_bytes), 0, size_bytes - bytes.size());
   is_changed_ = false;
-  slot.is_busy = true;
-  auto on_written = [this, &slot, content = std::move(content), generation = record_.generation,
-                     leaders = std::exchange(leaders_, {}), end = record_.end,
-                     is_blank = record_.is_blank](const Status& status) mutable {
-    slot.is_busy = false;
+  is_busy_ = true;
+  auto on_written = [this, content = std::move(content), leaders = std::exchange(leaders_, {}),
+                     end = record_.end, is_blank = record_.is_blank](const Status& status) mutable {
     finish(status);
     if (!status) {
-      has_failed_ = true;
+      // The record may have outgrown a full disk. It answers again once it can write the one before.
+      record_ = decode<Record>(synced_).value();
+      has_followed_ = false;
+      is_changed_ = true;
       if (status.failure().error_number == ENOSPC)
         env_.disk().start_job([&disk = env_.disk()] { std::ignore = disk.remove(kSpareFile); }, [] {});
       return;
     }
-    if (generation > synced_.generation) synced_ = {&slot, generation, std::move(content)};
+    synced_ = std::move(content);
     confirm(leaders, end, is_blank);
   };
-  slot.file->start_durable_write(0, {memory, size_bytes}, std::move(on_written));
+  files_[record_.generation % kFiles.size()]->start_durable_write(0, {memory_.get(), size_bytes},
+                                                                  std::move(on_written));
 }
 
 void Keeper::finish(const Status& status) {
+  is_busy_ = false;
   note_outcome(env_, "witness the metalog", status, problem_);
   if (!status) retry_at_ = env_.now + kRetryDelay;
 }

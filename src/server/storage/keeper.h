@@ -4,7 +4,6 @@
 // An election may wait for it, so it needs no leader and no State, and works in every state of its loop.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <boost/container/flat_map.hpp>
 #include <map>
@@ -19,8 +18,8 @@ namespace metalog::storage {
 
 class Keeper {
  public:
-  // Each write is of the whole record. It spares the newest synced one, and needn't wait for the write before.
-  static constexpr std::array kFiles{"witnessed-0", "witnessed-1", "witnessed-2"};
+  // They are written in turn, so a torn write leaves the one before.
+  static constexpr std::array kFiles{"witnessed-0", "witnessed-1"};
 
   // It leaves the disk alone until it is first needed.
   explicit Keeper(Env& env) : env_(env) {}
@@ -44,50 +43,37 @@ class Keeper {
     std::vector<std::string> entries;
   };
 
-  struct Slot {
-    std::shared_ptr<File> file;
-    BlockMemory memory;
-    size_t memory_bytes = 0;
-    bool is_busy = false;
-  };
-
   struct Opened {
     std::array<std::shared_ptr<File>, kFiles.size()> files;
     Record record;
-    size_t newest = 0;  // The file that has it.
   };
 
   // Those that are owed an answer, by the way that their request came.
   using Leaders = boost::container::flat_map<Address, Address>;
 
   static Result<Opened> open_files(Disk& disk, const FileFormat& format, bool may_give_up);
-  bool is_open() const { return slots_[0].file != nullptr; }
-  bool is_writing() const { return std::ranges::any_of(slots_, &Slot::is_busy); }
+  bool is_open() const { return files_[0] != nullptr; }
   bool is_foreign(uint64_t history) const;
   void keep(Address way, const wire::Keep& keep);
   void raise_era(uint64_t era);
   void answer();
   void confirm(const Leaders& leaders, const wire::LogEnd& end, bool is_blank);
   void open();
-  void write(Slot& slot);
-  void fall_back();
+  void write();
   void finish(const Status& status);
 
   Env& env_;
-  std::array<Slot, kFiles.size()> slots_;
+  std::array<std::shared_ptr<File>, kFiles.size()> files_;
   Record record_;
-  struct {
-    const Slot* slot = nullptr;
-    uint64_t generation = 0;
-    std::string content;
-  } synced_;  // The newest record that is.
+  std::string synced_;  // The record as its newest file has it.
+  BlockMemory memory_;
+  size_t memory_bytes_ = 0;
 
   bool is_needed_ = false;
   bool is_registered_ = false;
   bool has_followed_ = false;  // The record covers a State that names this boot.
   bool is_changed_ = false;
-  bool is_opening_ = false;
-  bool has_failed_ = false;  // A write has, and the record has yet to fall back.
+  bool is_busy_ = false;
   Time retry_at_{};
   std::string problem_;
 

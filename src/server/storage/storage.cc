@@ -23,7 +23,6 @@
 #include "server/storage/trim/refill_estimate.h"
 #include "server/storage/trim/room_gauge.h"
 #include "server/storage/witness.h"
-#include "common/base/slices.h"
 
 namespace metalog {
 namespace storage {
@@ -178,10 +177,6 @@ class Storage final : public Actor, private Feed::Listener {
       return stop_for(*index_->bad_file(), is_trimmed(*log_) ? at_stake() : AtStake::kNone);
     context_.wake_at(carrier_.poll(feed_.state(), owner_));
     report();
-    {
-      if (std::exchange(seen_position_, log_->durable_position()) != log_->durable_position()) synced_in_ = feed_.state().index();
-      env_.awaits_answer = sliced(env_.now, kPollS) && synced_in_ == feed_.state().index();
-    }
     context_.wake_at(feed_.poll());
     return context_.next_turn;
   }
@@ -723,8 +718,6 @@ class Storage final : public Actor, private Feed::Listener {
   Anchor anchor_;
   Witness witness_{env_};
   Keeper keeper_{env_};
-  uint64_t seen_position_ = 0;
-  MetaIndex synced_in_;
   Checkpointer checkpointer_;
   Purger purger_;
   Carrier carrier_;

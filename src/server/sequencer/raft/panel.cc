@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/algorithm/string/join.hpp>
 #include <boost/container/small_vector.hpp>
-#include "common/base/slices.h"
 
 namespace metalog::raft {
 namespace {
@@ -128,7 +127,7 @@ bool Panel::allows_next(MetaIndex first) {
   const std::optional<size_t> quorum =
       find_quorum([&](const Witness& witness) { return witness.kept >= std::max(next, first); });
   if (quorum) quickest_ = *quorum;
-  const bool waits = !sliced(env_.now, kNoWit) && !quorum && (needs_witnesses(log_.at(next)) || answers());
+  const bool waits = !quorum && (needs_witnesses(log_.at(next)) || answers());
   waits_since_ = waits ? std::min(waits_since_, clock_.now()) : kNever;
   return !waits;
 }
@@ -180,9 +179,7 @@ Time Panel::send() {
     }
     if (shared_ < log_.last()) due = share_at;
     // Many frames to a slow loop would slow the leader's frames to all storage.
-    size_t place = 0;
     for (const Address loop : sets()[quickest_]) {
-      if (sliced(env_.now, kNoWit) || (sliced(env_.now, kWit2) && place++ == 2)) break;
       if (env_.frames.round_trip(loop) <= env_.tuning.round_trips_behind * usual)
         send_to(loop, witnesses_[loop], log_.last());
     }

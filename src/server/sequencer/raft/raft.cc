@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "server/sequencer/raft/excuse.h"
-#include "common/base/slices.h"
 
 namespace metalog::raft {
 namespace {
@@ -105,7 +104,6 @@ void Raft::step() {
 Time Raft::flush() {
   if (!spares_its_disk() && !log_.lacks_committed()) log_.flush();
   if (leading()) {
-    if (sliced(env_.now, kWFirst)) office_->panel.send();
     const Time next = std::min({office_->followers.send(), office_->witnesses.due(), office_->panel.send()});
     if (office_->successor == Address{}) return next;
     step_down(office_->successor);
