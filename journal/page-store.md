@@ -45,6 +45,7 @@ So one replica meets the aims of 10 s and 100 bytes. A cluster has two tables an
 
 ## Tests
 `RandomPageStores` compares the store with a model under kills, power cuts, flipped bits and old files. It fails if the chain's check, the sweep's sync, the zeroing of unsound bytes or the comparison with the checkpoint is taken out.
+On real processes, 14 rounds of the deep job's ageing with 12 kills, three passes and four erasures gave no wrong answer, and left no erased bytes in any file (once).
 No test has a read that outlasts a sweep, since the simulated disk reads its bytes last.
 
 ## How it meets the rest

@@ -51,5 +51,5 @@ The held files then had 1.6 GB, because each tag's hold is stored too. So that p
 
 ## How it meets the rest
 The plan only puts passes off, and nothing but free space waits for one. Erasures purge the log and the held files as before. A replica follows a peer that has freed more, and a damaged held file or a full disk ends the wait. A restart forgets the goal, and finds it again from the samples.
-A list of held tags, and so the quotas' census, reads each tag's name. That now takes a random read of the log for more of them, where the held file had them in order. It wasn't measured.
+A list of held tags, and so the quotas' census, reads each tag's name. That now takes a random read of the log for more of them, where the held file had them in order. Listing a million tags took 55 s and read 3.5 GB while they were in the log, and 20 s after their pass (measured once, on busy cores). A census comes after each trim, so with quotas and millions of held tags it never rests. That is still open.
 `status` counts as held only what passes have copied. A third of the random runs let every pass wait.
