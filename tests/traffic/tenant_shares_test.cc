@@ -130,6 +130,13 @@ TEST_F(Weights, NeitherATakeoverNorAFloodsEndMakesARiser) {
   EXPECT_FALSE(shares.is_riser(kSteady));
 }
 
+TEST_F(Weights, ASmallTenantIsNotBlamedBesideOneThatHasGrownSlowly) {
+  for (size_t step = 0; step < 20'000; ++step, run(10ms, 20))
+    shares.count(TenantId{1}, std::min<size_t>(step / 100, 80) * kRequestCost);
+  EXPECT_TRUE(shares.is_heavy(TenantId{1}));
+  EXPECT_FALSE(shares.is_heavy(kSteady));
+}
+
 TEST_F(Weights, ATenantThatWasMarkedFromItsStartBecomesSteadyAllTheSame) {
   run(5s, 30, 1, 70);
   EXPECT_FALSE(shares.is_riser(TenantId{1}));

@@ -101,7 +101,11 @@ void TenantShares::weigh(const Work& sum) {
         share.weight < kClaimantsPart && part > std::max(kTimesTheUsual * share.weight, negligible) ? 1 : 0;
   }
   const double least = kClaimantsPart / static_cast<double>(std::max<size_t>(claimants_, 1));
-  for (auto& [tenant, share] : shares_) share.weight = std::max(share.weight, least);
+  // Without some slack, a small tenant would be as heavy as one that has slowly filled the loop.
+  for (auto& [tenant, share] : shares_) {
+    const double slack = share.is_riser ? 0 : std::min(share.weight, kClaimantsPart);
+    share.weight = std::max(share.weight + slack, least);
+  }
 }
 
 // The yardstick is as for senders. A flood that is held back comes in bursts, and a tenant that keeps to its

@@ -39,7 +39,7 @@ class TenantShares {
   // So much of the tenant's work has been marked for another reason.
   void note_marked(TenantId tenant, size_t cost);
 
-  // The weights add up to about one.
+  // The weights add up to between an eighth and about two.
   double weight(TenantId tenant) const;
   // Whether it is among those that now take the most for their weight.
   bool is_heavy(TenantId tenant) const;
