@@ -3,7 +3,6 @@
 namespace metalog {
 namespace {
 
-thread_local std::map<TenantId, std::array<size_t, 2>> debug_counts;
 constexpr Duration kPeriod = 50ms;
 constexpr double kPeriodsLately = 1s / kPeriod;
 // Work at the present rate for so long is added to a loop's past, or the luck of its first moments would be
@@ -76,18 +75,6 @@ void TenantShares::review() {
   }
   weigh(sum);
   find_heavy(sum);
-  static const long P_DEBUG = getenv("P_DEBUG") ? atol(getenv("P_DEBUG")) : 0;
-  static thread_local Time at;
-  if (P_DEBUG && env_.now > at + 1s) {
-    at = env_.now;
-    std::string line = "DBG";
-    for (auto& [t, s] : shares_) if (s.work.lately > sum.lately / 100) {
-      auto& d = debug_counts[t];
-      line += text(" | ", uint64_t(t) % 100, " ", int(100 * s.work.lately / sum.lately), "% w", int(100 * s.weight), s.is_riser ? "R" : "", s.is_heavy ? "H" : "", " b", d[0], " n", d[1]);
-    }
-    debug_counts.clear();
-    const_cast<Env&>(env_).log(Severity::kInfo, line);
-  }
   latest_ = nullptr;
   reviewed_at_ = env_.now;
   review_at_ = env_.now + kPeriod;
@@ -142,13 +129,11 @@ bool TenantShares::blames(TenantId tenant, Address sender, size_t cost) {
   count(tenant, 0);
   const bool is_busy_sender = latest_->senders.add_and_judge(sender, 1 + cost / kUnitBytes);
   if (!latest_->is_heavy || !is_busy_sender) return false;
-  ++debug_counts[tenant][0];
   latest_->marked += static_cast<double>(cost);
   return true;
 }
 
 void TenantShares::note_marked(TenantId tenant, size_t cost) {
-  ++debug_counts[tenant][1];
   count(tenant, 0);
   latest_->marked += static_cast<double>(cost);
 }

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kPeriod = 20ms;
 constexpr Duration kTolerableWaitInAPeriod = kPeriod / 10;
-static const long P_FLOOR = getenv("P_FLOOR") ? atol(getenv("P_FLOOR")) : 10; const double kLeastShare = P_FLOOR / 100.0;
+constexpr double kLeastShare = 0.1;
 // Work that begins beside users finds its rate from below.
 constexpr double kFirstShare = 0.2;
 // The charges include other threads' work.

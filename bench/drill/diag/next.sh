@@ -1,9 +1,0 @@
-#!/bin/bash
-# Runs the next line of a plan, if there is one, and prints the next page of the reports.
-here=$(dirname "$(realpath "$0")"); mkdir -p /tmp/pages
-n=$(( $(cat /tmp/turn 2>/dev/null || echo 0) + 1 )); echo $n >/tmp/turn
-peak() { python3 -c "import json; print(round(json.load(open('/dev/shm/diag-$1/r.json'))['peak']))"; }
-diag() { python3 "$here/diag.py" "$@"; }
-OLD=$(realpath ../start/build/bin); NEW=$(realpath ../candidate/build/bin)
-eval "$(sed -n ${n}p "$here/plan")" >/tmp/err 2>&1 || tail -c 600 /tmp/err
-first=$(ls /tmp/pages | head -1); [ -z "$first" ] || { cat /tmp/pages/$first; rm /tmp/pages/$first; }
