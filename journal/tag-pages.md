@@ -68,7 +68,7 @@ These are the servers' own counts in the deep job at full size, aged with reads,
 The rest are the passes' reads, and the filter of request IDs, which errs for about one append in twenty. The model expected 0.5 in wakes. The likely reason is the job's 4 MiB of memory for pages, which 800 replays overflow before their appends have settled.
 
 Through the Python SDK, a signal that wakes a cold workflow for one step took 2.6, 2.8, 3.2 and 3.8 reads in its first four wakes. Without pages it took 2.2, 4.4, 7.1 and 9.6 (measured once, with 4,000 workflows and tiny caches).
-About 0.6 of each are reads of the log, probably of the input, which a signal's admission looks up by its ID.
+About 0.6 of each were reads of the input, which a signal's admission looked up to see whether the workflow had begun. A workflow's own hold now says that, and those reads are gone.
 
 ## What the design missed
 

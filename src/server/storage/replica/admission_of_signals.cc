@@ -156,6 +156,11 @@ Ruling Admission::rule_on_signal(const Proposal& proposal) {
   // Only a signal may come before its workflow's start.
   if (!record.id.starts_with(wire::kSignalPrefix)) return {};
   if (hold_.state() == HoldState::kHeld) return rule_on_hold(proposal, proposal.conditions.hold);
+  // A workflow's own hold shows that it has begun, and spares a read of its input from the disk.
+  Hold hold;
+  if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
+  if (hold.state() == HoldState::kHeld && hold.holder() != wire::Holder::kProgram)
+    return rule_on_hold(proposal, proposal.conditions.hold);
   // Until the workflow has begun, the signal must be kept whatever other records the tag has. After that, an
   // unheld workflow is so by its own choice.
   std::optional<wire::ShardAppendReply> input;
