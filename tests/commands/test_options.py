@@ -62,7 +62,7 @@ class Config(unittest.TestCase):
             "config - --data-dir",
             "config - --secret-file",
         ):
-            for url in ("s3://bucket/log", "s3:bucket/log", "me@host:/backups", "host01:2027"):
+            for url in ("gs://bucket/log", "gs:bucket/log", "me@host:/backups", "host01:2027"):
                 with self.subTest(words, url=url):
                     result = self.attempt(*words.split(), url)
                     self.assertNotEqual(result.returncode, 0)
