@@ -65,7 +65,8 @@ These are the servers' own counts in the deep job at full size, aged with reads,
 | reads for a resume of 20 | 24 to 26 | 5.7, beside a pass | 3.1 to 3.3 |
 | bytes of pages written for a step, for each of two copies | | 1,400 to 2,100 | |
 
-The rest are the passes' reads, and the filter of request IDs, which errs for about one append in twenty. The model expected 0.5 in wakes. The likely reason is the job's 4 MiB of memory for pages, which 800 replays overflow before their appends have settled.
+The rest are the passes' reads, and the filter of request IDs, which errs for about one append in twenty. The model expected 0.5 in wakes. But 800 replays overflow the job's 4 MiB of memory for pages before their appends have settled.
+So while memory is tight, a page that gains a record now keeps only its head there. In wakes on a fifth of the size, that took the reads of pages from 0.88 to 0.68 a step, and their bytes written from 3.2 to 2.0 kB (measured twice each; load caused failovers in the runs without it).
 
 Through the Python SDK, a signal that wakes a cold workflow for one step took 2.6, 2.8, 3.2 and 3.8 reads in its first four wakes. Without pages it took 2.2, 4.4, 7.1 and 9.6 (measured once, with 4,000 workflows and tiny caches).
 About 0.6 of each were reads of the input, which a signal's admission looked up to see whether the workflow had begun. A workflow's own hold now says that, and those reads are gone.

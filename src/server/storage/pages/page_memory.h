@@ -43,6 +43,7 @@ class PageMemory {
       : memory_bytes_(memory_bytes), recent_bytes_(recent_bytes) {}
 
   size_t recent_bytes() const { return recent_bytes_; }
+  bool is_tight() const { return size_bytes_ > memory_bytes_ - memory_bytes_ / 8; }
   // The page is new, was used or has changed its size.
   void touch(CachedPage& cached);
   void remove(CachedPage& cached);

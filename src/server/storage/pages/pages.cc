@@ -182,6 +182,8 @@ void Pages::on_settled(std::span<const TaggedPosting> postings, Offset by) {
       parts.shelf.drop(key);
     } else if (has_many_chunks(cached->page) && parts.shelf.is_keeper()) {
       parts.chores.tend(key);
+    } else {
+      parts.shelf.shed_chunks(*cached);
     }
   }
 }

@@ -52,11 +52,12 @@ CachedPage* Shelf::find(uint64_t key) {
 
 template <class Done>
 void Shelf::start_read(uint64_t key, uint64_t ticket, PageAddress address, Done done) {
-  store_.start_read(shard_, address, [self = std::weak_ptr(self_), key, ticket, done = std::move(done)](Bytes content) {
-    const auto shelf = self.lock();
-    CachedPage* cached = shelf ? (*shelf)->peek(key) : nullptr;
-    if (cached != nullptr && cached->ticket == ticket) done(*cached, content);
-  });
+  store_.start_read(shard_, address,
+                    [self = std::weak_ptr(self_), key, ticket, done = std::move(done)](Bytes content) {
+                      const auto shelf = self.lock();
+                      CachedPage* cached = shelf ? (*shelf)->peek(key) : nullptr;
+                      if (cached != nullptr && cached->ticket == ticket) done(*cached, content);
+                    });
 }
 
 CachedPage* Shelf::open(uint64_t key) {
@@ -185,6 +186,19 @@ void Shelf::add(CachedPage& cached, SeqNum seq, uint64_t time_ms, Bytes record) 
   ++cached.page.facts.unread;
   cached.has_just_answered = false;
   note_change(cached);
+}
+
+void Shelf::shed_chunks(CachedPage& cached) {
+  Page& page = cached.page;
+  if (!memory_.is_tight() || page.items(0, page.count()).size() <= store_.options().head_bytes ||
+      cached.is_loading() || !is_keeper() || cached.vetted != context_.state().erasures().count() ||
+      !write_chunks(page))
+    return;
+  Page old = std::exchange(page, {});
+  const PageHead head = old.head();
+  CHECK(page.assign(head, memory_.new_buffer(head.items.size() + 3 * kSpareBytes)));
+  memory_.recycle(std::move(old).take_buffer());
+  memory_.touch(cached);
 }
 
 void Shelf::note_change(CachedPage& cached) {

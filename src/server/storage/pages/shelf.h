@@ -47,6 +47,8 @@ class Shelf {
   bool fits(Bytes record) const;
   // Adds a record that no known erasure covers. One that fits may come while the head is loading.
   void add(CachedPage& cached, SeqNum seq, uint64_t time_ms, Bytes record);
+  // If memory is tight, keeps only the head in it. The steps that follow a replay need no more.
+  void shed_chunks(CachedPage& cached);
   void note_change(CachedPage& cached);
   void pin(CachedPage& cached) const;
   // The page may be dropped in place of that.
