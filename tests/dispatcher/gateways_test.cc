@@ -87,6 +87,19 @@ TEST_F(Gateway, APlatformThatThrottlesWithAnyErrorFailsNoWorkflow) {
   EXPECT_LT(total("dispatcher_failed_calls_total"), 10);
 }
 
+TEST_F(Gateway, AWorkflowThatLosesEveryRaceForAFullPlatformBacksOffWithNoLeap) {
+  fate = [&](const std::string& id) {
+    return calls[id].size() <= (id == "ship/unlucky" ? 13 : 1) ? Fate::kMeetsAnError : Fate::kRuns;
+  };
+  start("ship/unlucky");
+  for (size_t i = 0; i < 200; ++i) {
+    start(text("ship/", i));
+    cluster.run_for(100ms);
+  }
+  EXPECT_EQ(failures_of("ship/unlucky").size(), 1);
+  EXPECT_TRUE(await_end("ship/unlucky", 5s));
+}
+
 TEST_F(Gateway, ADeadInstanceBehindABalancerSlowsTheOthersLittle) {
   Random random(1);
   fate = [&](const std::string& /*id*/) { return random.below(3) == 0 ? Fate::kMeetsAnError : Fate::kRuns; };

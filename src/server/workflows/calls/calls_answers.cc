@@ -274,6 +274,9 @@ std::optional<uint16_t> Calls::count_failure(const Target& target, const Answer&
   Workflow& workflow = table.at(*handle);
   table.set_activity(*handle, Activity::kIdle);
   limits_.drop_permit({target.shard, *handle});  // It would lie idle during the backoff.
+  // Quiet failures stopped doubling the backoff. Counted in full, they would now make it leap to a minute.
+  if (may_record && workflow.phase != Phase::kRetrying)
+    workflow.failures = std::min<uint16_t>(uint16_t{workflow.failures}, kMostQuietBackoffs);
   workflow.failures += workflow.failures < UINT16_MAX ? 1 : 0;
   const uint16_t backoffs =
       std::min<uint16_t>(uint16_t{workflow.failures}, may_record ? UINT16_MAX : kMostQuietBackoffs);
