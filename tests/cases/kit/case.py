@@ -187,4 +187,5 @@ def send_signal(number, *processes):
 def vary(case, *flags):
     """Runs another case's script with these flags."""
     sys.argv += flags
-    runpy.run_path(os.path.join(os.path.dirname(sys.argv[0]), case + ".py"), run_name="__main__")
+    [script] = Path(sys.argv[0]).parents[1].glob(f"*/{case}.py")
+    runpy.run_path(str(script), run_name="__main__")
