@@ -197,6 +197,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 
 ## Testing
 - [independent-check](independent-check.md): A second checker of the promises, and its results.
+- [reading-0.6.0](reading-0.6.0.md): What a second reader found in that release's changes, and what it tried in vain.
 - [faults-on-separate-machines](faults-on-separate-machines.md): Both checks under real power loss.
 - [judging-erasures](judging-erasures.md): Making both checkers strict about erasures.
 - [contradictions](contradictions.md): How 17 disagreements between pages of the manual were settled.
