@@ -29,11 +29,14 @@ def case():
             log.append_batch(
                 f"account/{n}", [Entry(bytes(10_000), f"{i}") for i in range(100)], hold=not CONTROL
             )
+        # So much is copied forward only once most of the log is garbage.
+        for _ in range(3 * MB // 2):
+            log.append_batch("filler", [Entry(bytes(10_000)) for _ in range(100)])
         load = Prober(
             lambda: other.append_batch("visits", [Entry(bytes(1000)) for _ in range(200)]), gap=0.02
         )
         deadline = time.monotonic() + 40
-        while (status := c.status())["trimmed_before"] < 100 * MB or (
+        while (status := c.status())["trimmed_before"] < 250 * MB or (
             not CONTROL and status["held_bytes"] < MB * 1e6
         ):
             given(
