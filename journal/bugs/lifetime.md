@@ -2097,4 +2097,6 @@ A long and healthy step could now be killed by each suspect that joins it. So af
 
 **Fix.** The oldest date never counts as within the window, so the append is redirected. A call that really began before the first trim is treated like any that is older than the window.
 
-**Test.** `DatesAfterARestore.TheOldestMayBeRenewedThoughNoWindowHasPassedIt`.
+A restart of all sequencers gave the same 410, since the engine's own client had then made two attempts. That is now a 503 with an unknown outcome, and the caller's repeat is redirected.
+
+**Test.** `DatesAfterARestore.TheOldestMayBeRenewedThoughNoWindowHasPassedIt`, and the case `undated-append-gets-410-as-sequencers-restart`.

@@ -99,6 +99,13 @@ Respond Exchange::date_as_oldest(Respond wrapped) {
       response.body = json::of(why);
       response.since = std::to_string(why.seq);
       response.location = text('?', asked, "&since=", why.seq);
+    } else if (response.error && response.error->code == ErrorCode::kTrimmed &&
+               response.error->outcome == client::Outcome::kUnknown) {
+      // A fault made it send several attempts, and the oldest date can't tell what became of them. So the
+      // caller is where a lost answer would leave it.
+      response = failure({.outcome = client::Outcome::kUnknown,
+                          .retry = true,
+                          .message = "a fault interrupted the request, which has no date; send it again"});
     }
     wrapped(std::move(response));
   };
