@@ -55,6 +55,8 @@ A link's record always leaves the page behind, since it may come out of order. A
 [The manual](../docs/protocol/pages.md) has the invariants.
 
 ## What it gave
+The deep rate rose 4.7 times. [deep-job](deep-job.md) has those runs, which were made by turns with 0.5.0 on a quiet machine.
+
 These are the servers' own counts in the deep job at full size, aged with reads, on a busy machine. They are measured, in two or three runs each.
 
 | | 0.5.0 | pages | of those, from files of pages |
@@ -128,6 +130,8 @@ In the simulator, an answer from a page is compared with the general path's. `Pa
 Its three seeds caught each of seven planted bugs: a link or a record that marks nothing, a record that passes an open link, a release that revokes nothing, and no check for trims, forgettings or erasures. 900 further seeds found no difference.
 
 ## What is still open
+- Right after a restart of all storage nodes a resume takes 9 to 10 reads, with those of the recovery. The aim is 4.
+- The deep rate after an ageing that only appends hasn't been measured on a quiet machine.
 - Lookups by ID, as guarded appends and signals make them, still use the index. The deep rate hasn't been measured through the SDKs.
 - A restart forgets the births that were waiting, and nothing fills a page that it left behind until the tag is used. Such a workflow's first resume is partly or wholly cold.
 - A page begins after a record of over 64 KiB, so a workflow with one replays from the log.
