@@ -38,6 +38,21 @@ Each of these ran once, with half the index's cache and postings, so they aren't
 
 In one trial with `--cores 24`, on all 32 cores, the closed loop did 16,000 to 22,000 steps a second. So more loops gain nothing today. The job itself has not been run in that shape.
 
+## The figures with tag pages
+These are measured at e4dc45a6, by turns with f3eb1ba7, with the seeds 41 to 43 and `--only rate faults --shares 0.1`, in the same shape as above. [The manual](../docs/performance.md#a-deep-log) has the table. No answer was wrong, and no call failed.
+Only the new servers' ageing read, so it took 113 to 126 s in place of 30. The figures include the passes that wait, the IDs' filter and the reads' depth, and no run took those apart.
+
+| | times 0.5.0's, by the medians | aim |
+| --- | --- | --- |
+| deep rate | 4.7, and 4.1 in the worst pair | 3, and then 5 |
+| closed loop | 2.6 | 3: missed |
+| herd | 6.7, with no failover in place of 4 | 5 |
+
+A resume takes 3.1 to 3.6 reads in calm and after a failover. **Just after a restart of all nodes it takes 8.6 to 10, where the aim is 4.** That sample lasts about a tenth of a second, and counts all that the disk does meanwhile. The herd that follows it takes 2.3 to 2.8. [Two causes](warm-failovers.md#who-becomes-primary) are known from a smaller log.
+A step takes 1.3 to 1.5 reads where the aim is 1.2, and the three nodes write 5.1 to 5.3 kB for it in the closed loop. The busiest loop is then 95% busy while the disk does only 75,000 to 83,000 reads a second, so the CPU is the next limit.
+
+The wakes, the other shares and mixes, the kills under load, 32 cores, TLS and an ageing without reads have not been measured with pages.
+
 ## Choices
 
 ### What the other nine steps in ten do
