@@ -27,11 +27,13 @@ def report(rig: Rig, title: str, began: float) -> None:
 
 
 def trim_all(rig: Rig, patience_seconds: float) -> None:
-    """Waits until the log is freed."""
+    """Waits until the log is freed. One that is mostly held stays, and then no pass begins."""
     (node,) = rig.nodes("storage")
     rig.run("trim", "--before", str(int(rig.run("tail")) + 1))
-    deadline = time.monotonic() + patience_seconds
+    deadline, idle_by = time.monotonic() + patience_seconds, time.monotonic() + 40
     while metrics(node)["log_stored_bytes"] > 128 * MIB and time.monotonic() < deadline:
+        if time.monotonic() > idle_by and metrics(node)["storage_held_written_bytes_total"] == 0:
+            return
         time.sleep(1)
 
 

@@ -24,6 +24,9 @@ address, stores = c.nodes["engine0"]["address"], c.named("storage")
 client = metalog.Client(address, timeout=30)
 for first in range(0, TAGS, 100):
     client.gather(request.append(f"held/{first + i}", bytes(RECORD_BYTES), hold=True) for i in range(100))
+# So much is copied forward only once most of the log is garbage.
+for first in range(0, 1500, 100):
+    client.gather(request.append(f"gone/{first + i}", bytes(100_000)) for i in range(100))
 before = client.tail() + 1
 for first in range(0, 600, 100):
     client.gather(request.append(f"kept/{first + i}", bytes(100_000)) for i in range(100))
