@@ -27,7 +27,8 @@ Four of those were in a fix of another bug. So a fix needs a second reader as mu
 - **A pass that waits** held up no forgetting, erasure, refill, backup or quota.
 
 ## The recorder
-Two of its alarms were its own fault. A repeated signal may fail with `id_reused` once its workflow is forgotten, and the rule now checks that it was. And it restored backups in an order that their erasures rule out.
+It made 87 runs, with 1.5 million calls and 2,200 faults, on the builds of two hours. Two of its alarms were its own fault. A repeated signal may fail with `id_reused` once its workflow is forgotten, and the rule now checks that it was. And it restored backups in an order that their erasures rule out.
+A third alarm, in seed 408, is probably its own too, and its rule is unchanged. Trims by size left 19,000 records where 29,000 was usual. The count fell smoothly while the benchmark slowed and the callers' larger records grew from 2.3 to 3.7 MiB. The rule should weigh bytes.
 A planted stale state went unseen because no later state had replaced it.
 
 Its list of promises is still that of 0.5.0, but for D20. It doesn't try S3, a step's backoff, restarts of workflows, or versions whose code differs.
