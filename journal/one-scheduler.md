@@ -27,7 +27,7 @@ It blamed its heaviest tenant, whose batches became smaller and dearer. **Sendin
 
 An engine also no longer counts a round of slow start as a queue, nor a long way against a light tenant.
 
-**The aim of fewer lines is missed.** Weights, marks and lines take about as many as before, and the share for background work adds 130. Blame stayed in a simpler form, since relays, engines and a congested log have no line to wait in.
+**The aim of fewer lines is missed.** Weights, marks and lines take 419, against 375, and the share for background work adds 110. Blame stayed in a simpler form, since relays, engines and a congested log have no line to wait in.
 An engine's sockets could be that line, but thousands of small clients never leave anything unread. `PullWindow` stayed too, since it also bounds the queue on a slow link.
 
 ## How it meets the rest
