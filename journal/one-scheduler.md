@@ -51,7 +51,7 @@ Each column is one drill without its restarts, with data in memory (measured). A
 | flood | 8.8 | 7.9 | 6.8 | 5.5 |
 | shrink | 26.6 (49) | 11.4 (over 119) | 48 (over 89) | 18 (over 90) |
 
-These were wrong turns:
+**The rules as they stand have not run the drill,** and neither has the calm peak been timed with them. Do that first. These were wrong turns:
 
 - **Earning only while unmarked is a trap.** Every tenant is a riser on a new loop, so the largest was marked for waits for a core, earned nothing, and stayed a riser. A log of the weights showed it at 12% with 69% of the work. Now time alone ends a rise.
 - **Parts of the work alone don't tell a riser.** A flood dilutes the others' parts, so they all rose when it ended. Rates alone fail at a takeover. A riser must exceed both.
@@ -67,12 +67,13 @@ These are from four cores of a very busy machine, so they show little (measured)
 | --- | --- | --- |
 | `new-tenants-flood-starves-a-steady-one`: the steady tenant's worst p90 | 6.2 s, in one run | 0.2 to 4 s |
 | `quiet-tenant-starves`, with the servers on two cores: its median append; the flood's steps a second | 16 ms; 25,000 | 23 ms; 31,000 |
+| a flood that grows by steps for 40 s, on one core: a steady tenant's worst p99 in 4 s | 0.4 and 1.6 s at 0.5.0 | 0.3, 0.5 and 1.0 s, before small tenants had slack |
 | 20 times the load for 5 s on a small deep log, with 30% cold resumes | not run | no errors or failovers, and a p99 of 138 ms in the next second |
 
 In the traced failures of the first, the steady tenant had 70% of the work, but the servers together did less than its rate: job threads were faulting in memory on their one core.
 
 The unit tests of usual loads, of peers' work and of a line's limit in time went with those rules. The tests of blame now skip a loop's first three seconds, in which all tenants are risers.
-`Floods.SoDoesOne*` still has a failover on 3 of 64 other seeds, against 2 before (simulated).
+`flood-with-holds-never-ends` passed in one run of two, at loads of over 100. `Floods.AQuietTenant*` exceeds its limit on about one seed in 30, and did on none of 64. `Floods.SoDoesOne*` still has a failover on 3 of 64 other seeds, against 2 before (simulated).
 
 ## What is left
 - **Job threads aren't paced.** Merges and page faults take 60 to 90% of a core for seconds, and the shrink's late bursts come with them.
