@@ -202,6 +202,23 @@ TEST_F(WarmPages, BytesThatAnErasureOvertakesReachNoDisk) {
   EXPECT_EQ(cluster.find_on_disks(mark_of(0)), "");
 }
 
+TEST_F(WarmPages, FilesFromBeforeAnErasureGoAtTheBoot) {
+  const Node& successor = follower(true);
+  const Folder old = successor.disk().backup();
+  engine(0).erase_and_wait({shipment(0), engine(0).tail()});
+  successor.crash();
+  for (const auto& [name, inode] : Folder::Files(successor.disk().folder().files())) {
+    if (name.starts_with("pages-")) successor.disk().set_aside(name);
+  }
+  for (const auto& [name, inode] : old.files()) {
+    if (name.starts_with("pages-")) successor.disk().put_back({name, inode});
+  }
+  EXPECT_NE(cluster.find_on_disks(mark_of(0)), "");
+  successor.boot();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.find_on_disks(mark_of(0)), "");
+}
+
 class WarmPagesBehindGateways : public WarmPages {
  protected:
   WarmPagesBehindGateways()
