@@ -118,7 +118,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [tenants](tenants.md): Bounding what one token can take of an engine.
 
 ## Traffic and large clusters
-- [pacing-the-index](pacing-the-index.md): The tail at 750,000 steps a second, and how many loops fill a disk.
+- [pacing-the-index](pacing-the-index.md): The tail at 750,000 steps a second, and one machine's peak.
 - [pacing-turns](pacing-turns.md): How a busy loop batches its work.
 - [frames](frames.md): Pacing writes to a peer by the measured round trip.
 - [peer-health-and-credits](peer-health-and-credits.md): One table of peers' health, and flow control by credits.

@@ -28,13 +28,13 @@ These runs lasted 8 s after 8 s of warm-up, and each row adds to the one before 
 
 ## How the pace works
 A prototype slept in the job, at a fixed rate. That would hold a job's thread, couldn't be simulated, and would fall behind in a catch-up.
-So the loop starts each step by a timer, at four times the rate of new postings and at least a million a second. Four leaves room for the three merges that a posting goes through.
+So the loop starts each step by a timer. A flush goes at four times the rate of new postings, and at least a million a second. A merge goes at [a third of that](#slower-merges).
 
 | when | then |
 | --- | --- |
 | a replica catches up, or a loop replays its log | Its postings count, so the pace rises with them. |
 | next to no postings arrive, as on a full disk | There is no pace. |
-| eight more runs than at rest, or two tables, are waiting | Merges, or flushes, go at full speed. Appends are held back only at three tables. |
+| eight more runs than at rest, or two tables, are waiting | Merges speed up by the square of the excess, and flushes go at full speed. Appends are held back only at three tables. |
 | a trim, an erasure or a scan waits for a checkpoint | It waits at most a quarter of the time in which that checkpoint's postings came, and at most a second for a whole table. |
 
 No file or message changes, so restores, upgrades, holds and quotas don't meet it.
@@ -65,6 +65,21 @@ A cluster's shape is fixed, so `up --cores` on one that an earlier release made 
 | an idle append | 0.89, 0.94, 0.84 | 0.75 |
 
 The worst appends now take 18 to 22 ms in most seconds, and 30 to 45 while all loops merge.
+
+## Slower merges
+Those runs had merges as quick as flushes. These ran by turns on a quieter machine, for 8 s after 16 s, so that each met the first merges of all nine loops.
+
+| a merge's pace | append p50, ms | append p99, ms | disk, MB/s |
+| --- | --- | --- | --- |
+| a flush's | 5.4, 5.3, 5.4 | 17.6, 12.2, 10.7 | 936 to 939 |
+| half of it | 5.6 | 11.1 | 925 |
+| **a third** | 5.3, 5.5, 5.4 | 10.0, 9.8, 9.8 | 901 to 902 |
+
+That is at the aim, with two reservations. A slower merge ends after those 8 s, so less of it was measured. And no run was long enough for merges of merged files, which need more than a third and so speed up. The deep job wasn't run with it either.
+
+## The disk may not be the limit
+On that machine one peak was 1.34M, at 1.45 GB/s and with the busiest loop 84% busy. The floor, run next, did 2.38M and wrote 2.35 GB/s. Earlier it had carried only 1.3M on machines of this kind, and the sizes above were chosen in that belief.
+So the disks differ, or the floor uses them better: its syncs took 1.2 ms, and storage's 2.0. Why twelve loops lose to nine is then open. Run the floor beside every peak.
 
 ## The witnesses' share
 Traces give an append's legs, as medians in ms.

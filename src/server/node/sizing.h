@@ -19,7 +19,7 @@ inline uint8_t loops_for_each(size_t loops, size_t nodes) {
 
 // For a whole cluster on one machine. Two engines let a client fail over.
 inline size_t local_engine_loops(size_t cores) { return std::max<size_t>(cores / 4, 2); }
-// Nine fill a usual disk, and each further one adds its syncs to that disk's queue.
+// Each adds its syncs to the one disk's queue, and on 32 cores twelve carried less than nine.
 inline size_t local_storage_loops(size_t cores) {
   return std::max(std::min<size_t>(3 * cores / 8, 9), 2 * cores / 7);
 }

@@ -33,7 +33,6 @@ class Pace {
  private:
   static constexpr Duration kInterval = 100ms;
   static constexpr Duration kMemory = 400ms;
-  // Merges write a posting up to three times.
   static constexpr double kLead = 4;
   // These are postings a second. With next to none, as on a full disk, there is no sync to spare.
   static constexpr double kLeastRate = 1e6;
