@@ -74,7 +74,20 @@ Twelve rules were taken out in turn. The tests noticed six. The other six each g
 
 A model that wrote none of it followed the manual on three hosts, and made about 150 restores amid erasures, kills and damage. No erased data came back. It found that a damaged page of erasures went unnoticed until the next sweep, while every restore was refused. So the upkeep now reads the unswept pages too.
 
+## Figures
+All are measured on four cores of a busy machine, with SeaweedFS on loopback.
+
+| what | result |
+| --- | --- |
+| Lost with the whole cluster, at 5,000 steps a second with holds, trims and erasures, and a storage node killed 2 s before | At most 1.5 and 1.6 s, in two runs of `bench/machine/backup.py disaster`. The 23,293 and 2,580 records that were compared were equal. |
+| The lag at that rate | 0.4 to 1.4 s |
+| CPU at 40,000 steps a second, in one run | 5.4 µs a step in the backup's threads, beside 56 µs in all others. The loop took 3.0, mostly to wake for each cut, and the jobs 2.3, of which MD5 was the largest part. |
+| An idle cluster | 0.1% of a core on each storage node, and no write (the latter simulated) |
+
+**The cost at the peak isn't measured.** The threads' share above is close to the tenth that is allowed, and a step costs the rest far less at the peak. So it may be missed where the cores are the limit.
+
 ## Left to do
+- Measure that on a quiet machine: `bench/machine/backup.py cost disaster --store-cores 4 --up "--cores 24" --bench "--threads 8 --trim 3 --functions 16000"`. If it is too high, first have the copier take cuts in batches, and find a cheaper checksum than MD5 that stores verify.
 - A standby that keeps restoring, and `metalog promote`.
 - An archive of a bucket among the fixtures, when its format is released, and a fuzzer for its objects.
 - Compression, which needs a new version of the objects.
