@@ -13,3 +13,7 @@ A lapse in which the loop is still heard probably shouldn't count for placement.
 ## A loss of everything since a founding or a restore
 An election asks no witness if the sequencers have lost the first panel of a new or restored cluster, since that looks just like its first start. Storage nodes that had been registered then halt.
 A shard whose nodes had all never been up could go on, and give numbers out again. Only a first start that waits for all storage would prevent that. This is from reading, and no run has shown it.
+
+## A trim while all storage is down
+Seed 9071841 at 8a1c09a9 was the only failure of 100,000 (from 9000000). The closing audit cuts the power of one shard's replicas and then insists on a trim. That shard was being moved, so its replicas were all five storage nodes. The leader passed the lead on, and no successor can lead without witnesses, so the trim timed out. All went on once the nodes were back.
+It is beyond f, and no answer was wrong. The audit wasn't changed, so another seed can fail in this way. A leader that hears no storage at all could keep the lead, but that is untried.
