@@ -720,3 +720,21 @@ A model that wrote none of these changes read them against 0.5.0. It ran nothing
 - **Stronger, but too wide:** the paragraph on lost entries holds only at cluster version 3. Until an upgrade is finalized, stalled witnesses can still let a number be given out twice. And the cluster stops not only if the entries are too many, but also if they have a witness's registration.
 - **Unchanged, and still true within f:** the cluster keeps working. What `MostShardsDown` lost was beyond that promise.
 - The sentences on cluster version 1 went with that version.
+
+## With tag pages and the scheduler
+A model that wrote none of them read these changes. They ask less than before:
+
+| test | what changed |
+| --- | --- |
+| Garbled random runs | Pages' answers aren't compared with the log, since garbled replicas differ. The first version of that also dropped the older checks of short paths, which are back. |
+| `IndexCost.MemoryAndDiskForEachPostingAreBounded` | Tags of one record may take 3.2 bytes and not 2.5, for the filter of IDs. |
+| `inner-start-after-a-forgetting-does-nothing` | An error that names the shipment passes, where the order had to end. A silent `None` no longer does. |
+| `LongWorkflows.*` | They went with the live records, and allowed a replay no disk read. The story of pages allows 4. |
+| `IntakeTest.SlowTurnsKeepNoRequestForLong`, `BackgroundWorkDoesNotStarveALine` | They went with the old rules. `ALineIsBounded` bounds a line's length, and nothing bounds its wait. |
+| Four stories of `TenantLoads`, now `TenantShares` | They keep their limits, but skip the first 3 s. |
+| `test_cores.py` | Another `--cores` for an existing cluster gets a note, and no error. |
+| The recorder | It accepts `id_reused` for a forgotten workflow's signal, as the manual does. |
+| Random runs | Most draw tiny caches, so those with 1 MiB of recent log fell from a third to an eighth. |
+
+`queued-scrub-passes-for-a-hung-disk` and `rebuild-with-held-records-never-ends` add garbage so that a pass starts, and assert the same.
+The new story of a failover's reads was cut from 23 records to 21 after it gave 4.67 reads against its limit of 4. That figure wasn't traced, and nobody else has checked the change.

@@ -99,7 +99,7 @@ ActorFactory SimCluster::factory(const Member& member) const {
                                   .cheap_pass_bytes = options_.cheap_pass_bytes,
                                   .chosen_ids_age = options_.chosen_ids_age,
                                   .turn_requests = options_.turn_requests,
-                                  .checks_short_paths = options_.checks_short_paths});
+                                  .checks_short_paths = true});
       case Role::kRelay:
         return make_relay(env, {.seeds = members});
       default:

@@ -46,7 +46,6 @@ struct ClusterOptions {
   storage::PageOptions pages{.memory_bytes = 0, .stripe_bytes = 32 * kKiB};
   size_t engine_memory_bytes = 16 * kMiB;
   bool network_repeats = true;  // If not, engines rely on it, and random faults repeat no message.
-  bool checks_short_paths = true;
   Tuning tuning;
   SoftwareRelease release = this_release();
 };

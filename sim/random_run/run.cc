@@ -152,7 +152,7 @@ RunResult run_seed(const RunOptions& options) {
   const bool upgrades = options.seed % 7 == 0;
   if (upgrades && options.seed % 2 == 0) shape.release = second_release();
   // Garbled entries leave the replicas with different logs, so one's page needn't match another's records.
-  shape.checks_short_paths = options.mode != Mode::kGarbled || !shape.pages.are_enabled();
+  shape.pages.is_checked = options.mode != Mode::kGarbled;
   SimCluster cluster(shape);
   draw_speeds(cluster, random);
   for (Host* engine : cluster.hosts(Role::kEngine)) engine->options.usual_tenants = 1 + options.seed % 3;

@@ -62,7 +62,8 @@ class Config(unittest.TestCase):
             "config - --data-dir",
             "config - --secret-file",
         ):
-            for url in ("gs://bucket/log", "gs:bucket/log", "me@host:/backups", "host01:2027"):
+            store = "gs" if words in ("backup", "restore") else "s3"  # Those two take S3's URLs.
+            for url in (f"{store}://bucket/log", f"{store}:bucket/log", "me@host:/backups", "host01:2027"):
                 with self.subTest(words, url=url):
                     result = self.attempt(*words.split(), url)
                     self.assertNotEqual(result.returncode, 0)

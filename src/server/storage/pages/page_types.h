@@ -23,6 +23,8 @@ struct PageOptions {
   Duration write_delay = 500ms;
   // For the simulator: each answer from a page waits until the general path can confirm it.
   bool checks_every_answer = false;
+  // Without this, the checks of short paths leave pages out.
+  bool is_checked = true;
   // For the simulator too: any fetch makes a page and asks it first, as if no record were in memory.
   bool is_eager = false;
   // The room that the pages of all loops on this disk take. It may be null if there is one.

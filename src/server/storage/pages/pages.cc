@@ -57,7 +57,8 @@ std::optional<Lookup> Pages::answer(const wire::Fetch& fetch, Loads loads, Answe
   const wire::FetchReply begun = reply;
   std::optional<Lookup> lookup = parts.answerer.answer(fetch, loads, &answerer, reply);
   if (lookup == Lookup::kWait) parts.context.page_memory.cold_until = parts.context.env.now + kColdTime;
-  if (lookup == Lookup::kReady && parts.context.checks_short_paths)
+  if (lookup == Lookup::kReady && parts.context.checks_short_paths &&
+      parts.context.page_store.options().is_checked)
     lookup = parts.check(fetch, loads, begun, reply);
   if (lookup == Lookup::kReady) ++parts.context.page_memory.counters.answers;
   return lookup;
@@ -73,7 +74,8 @@ bool Pages::answer_usual(const wire::Fetch& fetch, wire::FetchReply& reply) {
     return false;
   begun.more = false;
   begun.items = {};
-  if (parts.context.checks_short_paths && parts.check(fetch, Loads::kNone, begun, reply) != Lookup::kReady)
+  if (parts.context.checks_short_paths && parts.context.page_store.options().is_checked &&
+      parts.check(fetch, Loads::kNone, begun, reply) != Lookup::kReady)
     return false;
   ++parts.context.page_memory.counters.answers;
   return true;

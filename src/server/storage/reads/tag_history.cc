@@ -1,5 +1,7 @@
 #include "server/storage/reads/tag_history.h"
 
+#include "server/storage/pages/page_store.h"
+
 namespace metalog::storage {
 
 Coverage TagHistory::coverage(const TagKey& tag) const {
@@ -229,7 +231,8 @@ Lookup TagHistory::forgotten(const TagKey& tag, const Hold& hold, SeqNum positio
 Lookup TagHistory::last(const TagKey& tag, const Hold& hold, SeqNum& last) {
   const SeqNum paged = replica_log_.links().of_tag(tag) == nullptr ? pages().last(tag) : SeqNum();
   if (paged < context_.state().trims().before) return find_last(tag, hold, last);
-  CHECK(!context_.checks_short_paths || find_last(tag, hold, last) != Lookup::kReady || last == paged);
+  if (context_.checks_short_paths && context_.page_store.options().is_checked)
+    CHECK(find_last(tag, hold, last) != Lookup::kReady || last == paged);
   last = paged;
   return Lookup::kReady;
 }
