@@ -43,15 +43,17 @@ It changes only when a request is served, and any message may be late already. S
 | tag pages | Their fills and cleaning aren't paced, since pages are lost if those fall behind. |
 
 ## What was tried
-Each column is one drill without its restarts, with data in memory (measured). All but the first were cut short in the shrink, and the last two had a given peak. The machine waited 3, 62, 421 and 21 s for its host's cores.
+Each column is one drill without its restarts, with data in memory (measured). All but the first were cut short in the shrink, and the last three had a given peak. The machine waited 3, 62, 421, 21 and 2 s for its host's cores.
 
-| late seconds (and seconds) | before | own clock only | risers by their marks | the same, with pauses and a floor of a fifth |
-| --- | --- | --- | --- | --- |
-| grow | 0.3 (29) | 1.0 (48) | 1.9 (14) | 1.7 (14) |
-| flood | 8.8 | 7.9 | 6.8 | 5.5 |
-| shrink | 26.6 (49) | 11.4 (over 119) | 48 (over 89) | 18 (over 90) |
+| late seconds (and seconds) | before | own clock only | risers by their marks | the same, with pauses and a floor of a fifth | **now** |
+| --- | --- | --- | --- | --- | --- |
+| grow | 0.3 (29) | 1.0 (48) | 1.9 (14) | 1.7 (14) | 0.03 (12) |
+| flood | 8.8 | 7.9 | 6.8 | 5.5 | 6.3 |
+| shrink | 26.6 (49) | 11.4 (over 119) | 48 (over 89) | 18 (over 90) | 4.6 (over 76) |
 
-**The rules as they stand have not run the drill,** and neither has the calm peak been timed with them. Do that first. These were wrong turns:
+**The last column is no total.** Its shrink had moved under half of the primaries, and half of the steps were late when it was cut short. It also has tag pages, which the first lacks. No whole drill has run with these rules, and the calm peak hasn't been timed.
+
+These were wrong turns:
 
 - **Earning only while unmarked is a trap.** Every tenant is a riser on a new loop, so the largest was marked for waits for a core, earned nothing, and stayed a riser. A log of the weights showed it at 12% with 69% of the work. Now time alone ends a rise.
 - **Parts of the work alone don't tell a riser.** A flood dilutes the others' parts, so they all rose when it ended. Rates alone fail at a takeover. A riser must exceed both.
@@ -76,6 +78,8 @@ The unit tests of usual loads, of peers' work and of a line's limit in time went
 `flood-with-holds-never-ends` passed in one run of two, at loads of over 100. `Floods.AQuietTenant*` exceeds its limit on about one seed in 30, and did on none of 64. `Floods.SoDoesOne*` still has a failover on 3 of 64 other seeds, against 2 before (simulated).
 
 ## What is left
+- **Marks still take an innocent tenant's weight.** In the last drill's shrink the largest tenant had 69% of an engine's work, and the least weight. A tenant that the engine finds heavy is marked, which makes it heavier. Marks should probably cost nothing while no other tenant gains by them.
+- **Storage's turns grow long in the flood,** down to 56 to 350 a second, and the steady tenants are then marked in their lines. What fills those turns wasn't traced.
 - **Job threads aren't paced.** Merges and page faults take 60 to 90% of a core for seconds, and the shrink's late bursts come with them.
 - **The drill's flood starves the largest tenant's generator,** which gets 20 to 30% of a core beside the flooder's threads, and uses 60% in calm. No rule in the servers can give it more, unless they sleep more.
 - **Passes and copies share one floor,** so a shrink onto full hosts takes over twice as long.
