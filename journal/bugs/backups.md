@@ -1002,3 +1002,17 @@ all markers and held files first, and then the logs in step, always from the sha
 **Fix:** The restore waits until the clock has passed its fence, if that takes at most 5 s. Fences that are further ahead fall under [the limit](../../docs/limits.md#restores).
 
 **Test:** `test_fences_rise_through_any_engine_though_a_backup_or_copied_folders_come_back` checks each fence against the clock.
+
+## idle-stream-checks-no-page-of-erasures
+
+**A damaged page of erasures went unnoticed if only an idle stream still needed it**
+
+**Found by:** `Continuous.CopiesAnewWhenAnUnsweptPageOfErasuresIsLost`, with the sanitized build's draws.
+
+**How it showed:** Every restore was refused, and the backup didn't begin anew.
+
+**Cause:** A stream checked the pages up to its own head's count. An idle stream writes no head, and the busy ones had swept past the page.
+
+**Fix:** It checks up to what the bucket lists.
+
+**Test:** That story, which fails without the fix only in the sanitized build.

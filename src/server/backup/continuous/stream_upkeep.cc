@@ -88,8 +88,9 @@ bool StreamUpkeep::poll(const Head& written, Sweep& sweep) {
 
 void StreamUpkeep::expire(const Head& written) {
   const uint64_t first = written.needed.first_object;
-  if (unchecked_erasures_ == 0 && written.erasures > written.sweep.swept)
-    unchecked_erasures_ = written.erasures;
+  // An idle stream's head doesn't count the newer erasures, and its objects need them all the same.
+  if (unchecked_erasures_ == 0 && context_.listed_erasures > written.sweep.swept)
+    unchecked_erasures_ = context_.listed_erasures;
   expiry_.start(
       [&bucket = context_.bucket, life = context_.life, stream = stream_, expired_ms = context_.expired_ms(),
        unchecked = unchecked_erasures_,
