@@ -123,6 +123,26 @@ TEST_P(AnIdThatOnlyAFurtherTagKept, IsTakenForAWindowAfterThatTagsRelease) {
 INSTANTIATE_TEST_SUITE_P(Ways, AnIdThatOnlyAFurtherTagKept,
                          testing::Values(Way::kReleasingRecord, Way::kRelease, Way::kGiveUp));
 
+TEST_F(TheWindow, BlamesNoDiskForARepeatThatWaitsForAFurtherTagsRelease) {
+  append(tag, "open", {.hold = kHold});
+  std::vector<SeqNum> kept_from(10);
+  for (size_t i = 0; i < kept_from.size(); ++i) kept_from[i] = append(tag, text("entry", i));
+  const Append payment = append_of("shipment", "payment", {.also = {tag}});
+  const SeqNum paid = engine(0).insist(payment).seq;
+  trim_all(true);
+  cluster.run_for(5s);
+  const Epoch epoch = cluster.state().shard(0).epoch;
+
+  for (size_t i = 0; i < kept_from.size(); ++i) {
+    const Pending giving_up = engine(0).start(Release{tag, kept_from[i], paid});
+    cluster.run_for(i * 200us);
+    EXPECT_EQ(engine(0).call(payment).error, ErrorCode::kTrimmed);
+    EXPECT_TRUE(engine(0).await(giving_up).ok());
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(cluster.state().shard(0).epoch, epoch);
+}
+
 struct AnIdAfterAPlainTrim : Story {
   AnIdAfterAPlainTrim() : Story({.id_window = kUsualWindow}) {}
 };

@@ -139,7 +139,8 @@ Ruling Admission::rule_on_records(const Proposal& proposal) {
 
 Ruling Admission::wait_for(Lookup lookup) {
   CHECK(lookup != Lookup::kReady);
-  if (lookup == Lookup::kWait && loads_at_wait_ != context_.loads_finished()) {
+  if (!std::exchange(awaits_cut_, false) && lookup == Lookup::kWait &&
+      loads_at_wait_ != context_.loads_finished()) {
     loads_at_wait_ = context_.loads_finished();
     waiting_since_ = context_.env.now;
   }

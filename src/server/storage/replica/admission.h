@@ -169,6 +169,7 @@ class Admission {
   bool awaits_records_ = false;
   std::optional<uint64_t> loads_at_wait_;
   Time waiting_since_;
+  bool awaits_cut_ = false;        // The lookup that has just said kWait has started no load.
   std::map<TagKey, Time> ending_;  // Tags whose release waits, and until when their records do.
 };
 

@@ -59,8 +59,10 @@ Lookup Admission::find_held_repeat(const TagKey& tag, const RecordView& record, 
   if (copied == Lookup::kReady && found.empty() && !unhashed_ids_.any() &&
       context_.index.lacks_id(replica_log_.shard(), tag, further_hash))
     return Lookup::kReady;
-  if (replica_log_.through() < trims.at || replica_log_.hold_changes().first_command(tag) != Offset::max())
+  if (replica_log_.through() < trims.at || replica_log_.hold_changes().first_command(tag) != Offset::max()) {
+    awaits_cut_ = true;
     return Lookup::kWait;
+  }
   Hold hold;
   Lookup lookup = history_.hold_at_trim(tag, hold);
   // The IDs of the records that a release has taken stay for their window.
