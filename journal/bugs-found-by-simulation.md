@@ -171,3 +171,8 @@ suite, in `tests/sim/world`, runs against this disk and the real one.
 - Races between a disk job and its loop: a job runs in one step, though it can die between any two changes.
 - CPU time. A turn takes none, unless a story sets costs, so simulated latencies say nothing of speed.
 - The loss of most sequencers' disks, which only stories cover.
+
+## Two stalls in 100,000 seeds of 0.6.0
+**Seed 13014027: a sound replica called itself damaged for ever.** A repeat with a further tag waited for that tag's release to be ordered, and said so as a lookup says that it has started a read. No read ever ended on that idle loop, so after 500 ms its disk counted as stuck. With three replicas that is a needless failover: the story `TheWindow.BlamesNoDiskForARepeatThatWaitsForAFurtherTagsRelease` had four without the fix. Such a wait no longer starts the disk's clock.
+
+**Seeds 13098307 and 9071841: a trim found no leader.** The audit cuts the power of all of a shard's replicas, and then demands a trim. In 13098307 those were all the witnesses, and the lead changed 25 ms later. The other seed looked the same. A new leader must hear witnesses, or it could renumber, so the audit demanded more than any safe rule gives. In just that case, a later term with no set of witnesses up, it now demands the trim once the replicas are back. The manual lists it as a limit.

@@ -738,3 +738,5 @@ A model that wrote none of them read these changes. They ask less than before:
 
 `queued-scrub-passes-for-a-hung-disk` and `rebuild-with-held-records-never-ends` add garbage so that a pass starts, and assert the same.
 The new story of a failover's reads was cut from 23 records to 21 after it gave 4.67 reads against its limit of 4. That figure wasn't traced, and nobody else has checked the change.
+
+The random runs' audit [no longer demands a trim](bugs-found-by-simulation.md#two-stalls-in-100000-seeds-of-060) from a new leader while all its sets of witnesses are down. It demands it once they are back.

@@ -133,6 +133,17 @@ class Audit {
     append_to_every_shard();
   }
 
+  // It commits nothing until most of some set are back.
+  bool new_leader_lacks_witnesses(Term earlier) {
+    const auto is_up = [&](Address loop) { return cluster_.host_at(loop).up(); };
+    const auto has_quorum = [&](const WitnessSet& set) {
+      return 2 * static_cast<size_t>(std::ranges::count_if(set, is_up)) > set.size();
+    };
+    const auto is_later = [&](Host* host) { return host->metric("sequencer_term") > earlier.value; };
+    return std::ranges::none_of(cluster_.state().panel().sets, has_quorum) &&
+           std::ranges::any_of(cluster_.hosts(Role::kSequencer), is_later);
+  }
+
   // All replicas of a shard go down amid appends with links to it and from it. The history shows afterwards
   // whether those links have learned their records' numbers.
   void trim_beside_a_dead_shard() {
@@ -153,12 +164,17 @@ class Audit {
       cluster_.run_for(any_scale(random_, 100us, 5ms));
     }
     cluster_.world().trace("FAULT", "all replicas of shard ", dead, " lose power");
+    const Term term = cluster_.state().term();
     for (const Node* node : victims) node->power_loss();
     cluster_.run_for(100ms);
-    insist(Trim{cluster_.state().tail() + 1});
+    const Trim trim{cluster_.state().tail() + 1};
+    Client& client = any_engine();
+    const bool must_wait = !client.call(trim).ok() && new_leader_lacks_witnesses(term);
+    if (!must_wait) client.insist(trim);
     cluster_.run_for(any_scale(random_, 100ms, 5s));
     for (const Node* node : victims) node->boot();
     cluster_.settle();
+    if (must_wait) client.insist(trim);
     for (size_t i = 0; i < linked.size() && sound(); ++i) {
       read_all(linked[i]);
       insist(append_of(linked[i], "after", {.if_last = SeqNum()}));
