@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "cli/connection.h"
 #include "cli/streams.h"
 #include "cli/target.h"
 #include "cli/validators.h"
@@ -49,32 +50,6 @@ struct Arguments {
   bool force = false;
   bool stop_steps = false;
   bool json = false;
-};
-
-class Connection {
- public:
-  // The requests of `one_call` share the timeout.
-  Connection(const client::Options& options, bool one_call)
-      : session_(loop_, options), log_(session_, one_call ? std::optional(options.timeout) : std::nullopt) {}
-
-  dispatcher::Log& log() { return log_; }
-  Reply<client::ApiAnswer> api(const client::ApiCall& call) {
-    return await<client::ApiAnswer>([&](auto& /*log*/, auto done) { session_.api(call, done); });
-  }
-
-  // `begin` gets the log, and the callback for its request.
-  template <class T>
-  Reply<T> await(const auto& begin) {
-    std::optional<Reply<T>> reply;
-    begin(log_, [&](const Reply<T>& given) { reply = given; });
-    while (!reply) loop_.poll(1s);
-    return *reply;
-  }
-
- private:
-  client::Loop loop_;
-  client::Session session_;
-  dispatcher::SessionLog log_;
 };
 
 Result<std::string> value_of(const Arguments& arguments) {

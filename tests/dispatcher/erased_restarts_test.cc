@@ -1,6 +1,7 @@
 // A workflow can't be erased while a restart's copy has its data.
 #include "dispatcher/meddler.h"
 #include "dispatcher/stories.h"
+#include "server/workflows/history/old_restarts.h"
 #include "server/workflows/history/restart.h"
 
 namespace metalog::sim {
@@ -65,6 +66,32 @@ TEST_F(ErasedRestarts, WithNoListAreFoundByTheirDefaultIdsOnceTheOriginalIsGone)
   for (const char* id : {"ship/1", "ship/1~2"})
     EXPECT_THAT(try_to_erase(id), HasSubstr("as ship/1~3, ")) << id;
   for (const char* id : {"ship/1~3", "ship/1~2", "ship/1"}) EXPECT_EQ(try_to_erase(id), "") << id;
+}
+
+// One copy is older than the trim point and held, one has ended, and one is erased.
+TEST_F(ErasedRestarts, WithNoListAreListedFromTheirCopiesUnderAnyIds) {
+  for (const char* id : {"ship/1", "ship/2", "ship/3"}) start_and_fail(id);
+  start("no/copy", {});
+  append({.tag = "no/copy", .data = "not JSON", .id = "restart"});
+  restart("ship/1", "held/\"copy");
+  const uint64_t trim_point = cluster.state().tail().value + 1;
+  fail(restart("ship/2", "ended/copy"));
+  restart("ship/3", "erased/copy");
+  EXPECT_EQ(try_to_erase("erased/copy"), "");
+  for (const char* id : {"ship/1", "ship/2", "ship/3"}) {
+    for (const wire::HeldTag& list : cluster.engine(0).held(text(id, "~restarts"))) {
+      EXPECT_EQ(try_to_erase(list.tag), "");
+      release(list.tag);
+    }
+  }
+  EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.trim({trim_point}, done); }).ok());
+
+  for (int repeat = 0; repeat < 2; ++repeat) EXPECT_EQ(*await<size_t>(dispatcher::list_old_restarts), 2);
+  trim_all();
+  EXPECT_THAT(try_to_erase("ship/1"), HasSubstr("as held/\"copy, "));
+  EXPECT_THAT(try_to_erase("ship/2"), HasSubstr("as ended/copy, "));
+  for (const char* id : {"ship/3", "held/\"copy", "ship/1", "ended/copy", "ship/2"})
+    EXPECT_EQ(try_to_erase(id), "") << id;
 }
 
 // A trim leaves the bytes on disk.

@@ -1,8 +1,8 @@
 // Finds the copy that a restart has made of a workflow. It has the workflow's input and results, so erasing
 // the workflow alone would leave those.
 //
-// The workflow's list of restarts names the copy. Release 0.5.0 kept no list. Then the workflow's last
-// records name it, and if they are gone, only a copy with a default ID can be found.
+// The workflow's list of restarts names the copy. Release 0.5.0 kept no list, and finalizing makes them.
+// Until then the workflow's last records name the copy, and if they are gone, only a default ID can be found.
 #pragma once
 
 #include <deque>
