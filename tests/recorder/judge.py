@@ -666,8 +666,8 @@ class Checker(Log):
         )
 
     def check_size(self, _):
-        """L7, roughly: a record doesn't show bytes on disk, but bench's records are alike, so each trim by
-        size should leave about as many.
+        """L6, roughly: a record doesn't show bytes on disk, but bench's records are alike and the callers' sizes
+        are known, so each trim by size should leave about as many bytes.
         """
         end = min([e["t0"] for e in self.ops["trim"]] + [NEVER])
         kept = {
@@ -680,23 +680,26 @@ class Checker(Log):
             for e in self.ops["fault"]
             if e["kind"] == "flooded"
         ]
-        # Where a flood's larger records may be among those that are left, each may weigh as much as one of
-        # them. 60 bytes are overhead.
-        weight = {
-            point: (
-                60 + max([64] + [size for low, high, size in floods if low < point + count and point <= high])
+        overhead, benchs = 60, 64
+        # Where a flood's larger records may be among those that are left, each may weigh as much as those.
+        largest = {
+            point: max(
+                [benchs] + [size for low, high, size in floods if low < point + count and point <= high]
             )
-            / 124
             for point, count in kept.items()
         }
-        usual = statistics.median(
-            [count for point, count in kept.items() if weight[point] == 1] or kept.values() or [0]
-        )
-        for point, count in kept.items():
+        sizes = [(r[SEQ], int(r[DATA].partition(":")[0]) * (1 + len(r[ALSO]))) for r in self.log.values()]
+        left = {
+            point: count * (overhead + largest[point])
+            + sum(size for seq, size in sizes if point <= seq <= point + count)
+            for point, count in kept.items()
+        }
+        usual = statistics.median([left[it] for it in left if largest[it] == benchs] or left.values() or [0])
+        for point, size in left.items():
             self.need(
-                count * weight[point] > 0.7 * usual,
+                size > 0.7 * usual,
                 "L6 (size)",
-                f"the trim to {point} left {count} records, where {usual} is usual",
+                f"the trim to {point} left about {size} bytes, where {usual} is usual",
             )
 
     def check_follower(self, _):
@@ -752,6 +755,7 @@ class Checker(Log):
         )
         if e["op"] == "read" and "ok" in e:
             e["upto"] = e["upto"] and min(e["upto"], e["through"])
+            e["after"] = e["after"] and min(e["after"], e["through"])
             e["ok"] = dict(
                 e["ok"], upto=min(e["ok"]["upto"], e["through"]), next=min(e["ok"]["next"], e["through"])
             )
