@@ -666,8 +666,8 @@ class Checker(Log):
         )
 
     def check_size(self, _):
-        """L6, roughly: a record doesn't show bytes on disk, but bench's records are alike and the callers' sizes
-        are known, so each trim by size should leave about as many bytes.
+        """L6, roughly: a record doesn't show bytes on disk, but bench's records are alike and the callers'
+        sizes are known, so each trim by size should leave about as many bytes.
         """
         end = min([e["t0"] for e in self.ops["trim"]] + [NEVER])
         kept = {
