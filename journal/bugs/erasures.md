@@ -436,7 +436,7 @@ The first form of this took a trimmed copy for gone, and followed the chain for 
 
 **How it showed.** Once the original was trimmed, nothing led from it to the copy, so its erasure succeeded while the copy had the input. At first this had only an upgrade step, which asked operators to find such copies themselves.
 
-**Fix.** The copy says where it came from, and its start note has the nonce `restart`. So `upgrade finalize` reads the kept notes, looks into each held tag that is older than those, and adds each copy to its original's list. It does so after it has raised the version, since until then an old node may restart more. From there on the one rule for lists applies.
+**Fix.** The copy says where it came from, and its start note has the nonce `restart`. So `upgrade finalize` reads the kept notes, looks into each held tag that is older than those, and adds each copy to its original's list. It does so after it has raised the version, since until then an old node may restart more. From there on the one rule for lists applies. The first form learned the trim point from the notes' errors, and a model acting as tester showed that forgotten notes give none.
 
 **Rejected,** by reasoning.
 

@@ -94,6 +94,17 @@ TEST_F(ErasedRestarts, WithNoListAreListedFromTheirCopiesUnderAnyIds) {
     EXPECT_EQ(try_to_erase(id), "") << id;
 }
 
+TEST_F(ErasedRestarts, WithNoListAreListedAfterAForgettingButNeverInACircle) {
+  append({.tag = "copy", .data = R"({"of":"gone"})", .id = "restart", .hold = Hold::kHold});
+  append({.tag = "egg", .data = R"({"of":"hen"})", .id = "restart", .hold = Hold::kHold});
+  append({.tag = "hen", .data = R"({"of":"egg"})", .id = "restart", .hold = Hold::kHold});
+  trim_all(true);
+
+  EXPECT_EQ(*await<size_t>(dispatcher::list_old_restarts), 2);
+  EXPECT_THAT(try_to_erase("gone"), HasSubstr("as copy, "));
+  for (const char* id : {"hen", "egg"}) EXPECT_EQ(try_to_erase(id), "") << id;
+}
+
 // A trim leaves the bytes on disk.
 TEST_F(ErasedRestarts, GoFromTheLastCopyBackUnderAnyIdsThoughTheyAreTrimmedOrForgotten) {
   std::vector<std::string> chain{"ship/1"};

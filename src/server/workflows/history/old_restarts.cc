@@ -31,7 +31,9 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
     FanOut::run(
         layout_.note_tags.size(),
         [self](size_t shard, const Finish& finish) { self->read_notes(shard, 0, finish); },
-        [self](const std::optional<client::Error>& error) { error ? self->done_(*error) : self->walk(); });
+        [self](const std::optional<client::Error>& error) {
+          error ? self->done_(*error) : self->find_trim_point();
+        });
   }
 
  private:
@@ -43,7 +45,6 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
                 if (page) return on_notes(shard, *page, finish);
                 const client::Error& error = page.error();
                 if (error.code != ErrorCode::kTrimmed || error.seq <= after + 1) return finish(error);
-                unread_before_ = std::max(unread_before_, error.seq);
                 read_notes(shard, error.seq - 1, finish);
               });
   }
@@ -60,10 +61,18 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
         });
   }
 
-  void walk() {
-    if (unread_before_ == 0) return done_(copies_.size());
-    const auto on_tag = [this](const client::HeldTag& held) {
-      if (held.first != 0 && held.first < unread_before_)
+  // The notes can't say where they begin, since their tags may have been forgotten.
+  void find_trim_point() {
+    log_.erasures(UINT64_MAX, [self = shared_from_this()](const Reply<std::string>& reply) {
+      reply ? self->walk(decode<wire::ErasedTags>(*reply).value().trimmed_before.value)
+            : self->done_(reply.error());
+    });
+  }
+
+  void walk(uint64_t trimmed_before) {
+    if (trimmed_before <= 1) return done_(copies_.size());
+    const auto on_tag = [=, this](const client::HeldTag& held) {
+      if (held.first != 0 && held.first < trimmed_before)
         walk_->add([this, tag = held.tag](const Finish& finish) { list_if_copy(tag, finish); });
     };
     const auto on_end = [self = shared_from_this()](const std::optional<client::Error>& error) {
@@ -73,22 +82,32 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
     walk_.emplace(log_, layout_.note_tags.size(), "", HeldWalk::Visitor{on_tag, on_end});
   }
 
-  void list_if_copy(const std::string& tag, const Finish& finish) {
-    log_.read(client::Read::by_id(tag, wire::kCopyId), [=, this](const Reply<client::Page>& page) {
-      if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
+  // `next` gets the workflow that this tag says it is a copy of, and the number of that record, or zero.
+  void read_origin(const std::string& tag, const Finish& fail,
+                   const std::function<void(const std::string& original, uint64_t seq)>& next) {
+    log_.read(client::Read::by_id(tag, wire::kCopyId), [=](const Reply<client::Page>& page) {
+      if (!page && page.error().code != ErrorCode::kTrimmed) return fail(page.error());
       const std::optional<client::Record> origin = page ? page->first() : std::nullopt;
-      const std::string original = origin ? json::View::of(origin->data)["of"].text() : "";
-      broken_tag_limit(original) || wire::is_dispatchers(original) ? finish({})
-                                                                   : list(original, *origin, finish);
+      origin ? next(json::View::of(origin->data)["of"].text(), origin->seq) : next("", 0);
     });
   }
 
-  void list(Bytes original, const client::Record& origin, const Finish& finish) {
-    copies_.emplace(origin.tag);
+  // A copy is younger than its original. So no two tags can each keep the other from an erasure.
+  void list_if_copy(const std::string& tag, const Finish& finish) {
+    read_origin(tag, finish, [=, this](const std::string& original, uint64_t copied_at) {
+      if (broken_tag_limit(original) || wire::is_dispatchers(original)) return finish({});
+      read_origin(original, finish, [=, this](const std::string& /*its_own*/, uint64_t began_at) {
+        began_at < copied_at ? list(original, tag, copied_at, finish) : finish({});
+      });
+    });
+  }
+
+  void list(Bytes original, Bytes copy, uint64_t copied_at, const Finish& finish) {
+    copies_.emplace(copy);
     log_.append_one(
         {.tag = wire::restarts_tag_of(original, [this](Bytes tag) { return layout_.home_of(tag); }),
-         .data = text(R"({"as":)", json::quoted(origin.tag), R"(,"copied":true})"),
-         .id = text(wire::kRestartedPrefix, origin.seq, "/end"),
+         .data = text(R"({"as":)", json::quoted(copy), R"(,"copied":true})"),
+         .id = text(wire::kRestartedPrefix, copied_at, "/end"),
          .hold = client::Hold::kHold},
         [finish](const Reply<client::Appended>& reply) { reply ? finish({}) : finish(reply.error()); });
   }
@@ -97,7 +116,6 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
   const wire::Partitions layout_;
   const uint64_t tail_;
   const Callback<size_t> done_;
-  uint64_t unread_before_ = 0;  // A trim has taken notes below this.
   std::set<std::string, std::less<>> copies_;
   std::optional<HeldWalk> walk_;
 };
