@@ -14,8 +14,11 @@ install_unit(metalog "Metalog, all of this host's nodes" "host")
 install_unit(metalog@ "Metalog node %i" "node --name %i")
 install(FILES metalog.conf DESTINATION lib/sysusers.d COMPONENT server)
 install(FILES alerts.yml DESTINATION share/metalog COMPONENT server)
-install(DIRECTORY ../docs/ DESTINATION share/doc/metalog COMPONENT server)
-install(FILES ../CHANGELOG.md DESTINATION share/doc/metalog COMPONENT server)
+# The pages keep their places, so that their links to each other work.
+install(DIRECTORY ../docs ../journal DESTINATION share/doc/metalog COMPONENT server)
+install(DIRECTORY ../bench ../examples ../models ../tests DESTINATION share/doc/metalog COMPONENT server
+        FILES_MATCHING PATTERN README.md)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/metalog COMPONENT server)
 install(FILES ../LICENSE DESTINATION share/doc/metalog RENAME copyright COMPONENT server)
 
 set(package_folder lib/cmake/metalog)

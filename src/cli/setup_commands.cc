@@ -18,6 +18,9 @@
 namespace metalog::cli {
 namespace {
 
+// A second, each with 2.5 reads, as in docs/sizing.md.
+constexpr size_t kAppendsOfALoop = 40'000;
+
 struct ConfigFlags {
   std::string hosts_file;
   std::string out = "cluster.toml";
@@ -98,6 +101,9 @@ Status make_config(const ConfigFlags& flags, const std::vector<Host>& hosts, con
   warn_of_shared_domains(config);
   std::cout << "Wrote " << flags.out << ": " << config.nodes.size() << " nodes on " << hosts.size()
             << " hosts.\n"
+            << "Its " << config.sequencer.shards
+            << " shards can never change. Given a storage loop each, they allow about "
+            << config.sequencer.shards * kAppendsOfALoop << " appends a second.\n"
             << "Copy it" << (secret.empty() ? "" : " and " + secret) << " to each host, and run there:\n"
             << "  metalog host --config " << flags.out << (flags.insecure ? " --insecure\n" : "\n");
   if (const std::string endpoints = endpoints_of(config); !endpoints.empty())
