@@ -7,6 +7,7 @@ import fcntl
 import glob
 import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -94,13 +95,14 @@ class Node:
             if self.c.shape["clocks"]
             else []
         )
+        self.binary = random.choice(self.c.releases)
         with open(self.disk + ".log", "ab") as log:
             self.process = subprocess.Popen(
                 [
                     "nsenter",
                     f"--net=/run/netns/h{self.host}",
                     *clock,
-                    BIN,
+                    self.binary,
                     "node",
                     "--config",
                     self.c.config,
@@ -213,6 +215,7 @@ class Cluster:
         self.callers_token = sh(
             BIN, "token", "--secret-file", folder + "/secret", "--all", "--tenant", "callers"
         ).strip()
+        self.releases = [shape.get("upgrade", BIN)]  # A node that starts runs any of these.
         for node in self.nodes:
             node.start()
 
@@ -409,6 +412,33 @@ def restore(c, rng, note):
             break
 
 
+def roll(c, rng, note):
+    """Restarts some nodes, each with either release."""
+    c.releases = [c.shape["upgrade"], BIN, BIN]
+    some = rng.sample(c.nodes, len(c.nodes) // 2)
+    note(kind="roll", nodes=[n.name for n in some], span=0)
+    for n in some:
+        n.stop(signal.SIGTERM)
+        n.start()
+        time.sleep(rng.choice([0, 0.3]))
+
+
+def finalize(c, rng, note):
+    c.releases = [BIN]
+    note(kind="finalize", nodes=[], span=0)
+    for n in c.nodes:
+        if n.binary != BIN:
+            n.stop(signal.SIGTERM)
+            n.start()
+    c.healthy(30)
+    (shaker := threading.Thread(target=shake, args=(c, rng, note, c.of("sequencer")))).start()
+    c.cli("upgrade", "finalize", timeout=5)
+    shaker.join()
+    c.healthy(30)
+    done = c.cli("upgrade", "finalize", timeout=60)
+    note(op="problem" if done.returncode else "met", promise="P14/P15", text=done.stderr[-400:])
+
+
 def wait_cut_off(c, note, sides, span):
     """Waits, and notes for B5 which engines were on a side with no majority of the sequencers meanwhile."""
     time.sleep(0.05)
@@ -521,6 +551,8 @@ def one_fault(c, rng, note):
         some = rng.sample(c.of("engine"), c.shape["engine"])
     if kind in ("late", "sleep", "flood", "restore", "quota"):
         some = [rng.choice(c.of("engine"))]
+    if kind == "restore" and c.releases != [BIN]:
+        return
     if kind == "drain":
         if c.shape["storage"] <= 2 * c.shape["f"] + 1:
             return

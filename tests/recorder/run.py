@@ -52,6 +52,8 @@ def draw_shape(rng, overrides):
     )
     if overrides.get("cold"):
         overrides = dict(bench=0) | overrides
+    if overrides.get("upgrade"):
+        overrides = dict(continuous=False, versions=False) | overrides
     bench = overrides.get(
         "bench", rng.choice([0, 0, 0, 100, 600])
     )  # Functions of `metalog bench`, in a closed loop.
@@ -457,6 +459,11 @@ def run(folder, seed, shape, seconds):
             time.sleep(rng.choice([0.2, 1, 2]))
             if shape.get("only") != ["none"]:
                 faulty_cluster.one_fault(c, rng, note)
+            if c.releases != [faulty_cluster.BIN]:
+                is_time = time.monotonic() > end - seconds / 3
+                (faulty_cluster.finalize if is_time else faulty_cluster.roll)(c, rng, note)
+        if c.releases != [faulty_cluster.BIN]:
+            faulty_cluster.finalize(c, rng, note)
         weather.join()
         shared.stop.value = 1
         [thread.join() for thread in others]
@@ -470,7 +477,8 @@ def run(folder, seed, shape, seconds):
         if servers and not problems:
             workflow_calls.finish(c, Caller(c, "flows-end", seed, shared, c.engines, 20))
         problems = problems or read_everything(c, seed, shared, 0)
-        note(op="counters", counts=c.counters("log_disk_reads", "storage_page_answers"))
+        counters = "log_disk_reads", "storage_fetches", "storage_page_answers", "storage_page_reads"
+        note(op="counters", counts=c.counters(*counters))
         if (
             bench and not shape["trims"] and not shape["size"]
         ):  # It checks its own answers, but knows of no trim other than by age.
