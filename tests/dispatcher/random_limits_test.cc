@@ -1,6 +1,7 @@
 // No more functions of a limited step run at once than the limit has places, whatever becomes of dispatchers,
 // their engines and their calls' answers, and though workflows drop such steps, are ended by force or are
-// erased. METALOG_SEEDS=FIRST,COUNT runs other seeds.
+// erased. With loans, the limit is far from full until something goes wrong, and is then flooded.
+// METALOG_SEEDS=FIRST,COUNT runs other seeds.
 #include "dispatcher/rig.h"
 #include "server/workflows/history/requests.h"
 #include "sim/random_run/draw.h"
@@ -14,31 +15,35 @@ constexpr Duration kLongestStep = 7s;
 constexpr Duration kTimeout = 30s;
 
 enum class Trouble { kFreezes, kRestarts, kAll };
+enum class Load { kFull, kWithLoans };
 
 class LimitedRun {
  public:
-  LimitedRun(uint64_t seed, Trouble trouble)
+  LimitedRun(uint64_t seed, Trouble trouble, Load load)
       : trouble_(trouble),
         random_(seed),
-        places_(1 + random_.below(6)),
+        places_(load == Load::kFull ? 1 + random_.below(6) : 8 + random_.below(9)),
         rig_({.seed = seed, .shards = one_of<ShardId>(random_, {3, 8})}, 2 + random_.below(2)) {
     rig_.options.functions = {{.prefix = "ship/", .concurrency = 64, .timeout = kTimeout}};
     rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
     rig_.limits = {{"ship/", "dhl", places_}};
     rig_.may_drop_callers = true;
+    rig_.borrows = load == Load::kWithLoans;
     rig_.on_step = std::bind_front(&LimitedRun::check_step, this);
     if (trouble == Trouble::kAll) rig_.fate = [this](const std::string& /*id*/) { return draw_fate(); };
   }
 
-  void run() {
+  // Returns how many steps were called without a suspension.
+  size_t run() {
     rig_.boot_all();
-    for (const Time end = now() + 60s; now() < end && !testing::Test::HasFailure();
-         rig_.cluster.run_for(kTick)) {
-      if (begun_ < rig_.ended.size() + 3 * places_) begin_workflow();
+    if (rig_.borrows) disturb_at_ += 30s;
+    for (; now() < end_ && !testing::Test::HasFailure(); rig_.cluster.run_for(kTick)) {
+      if (begun_ < rig_.ended.size() + (rig_.borrows ? places_ / 3 : 3 * places_)) begin_workflow();
       if (now() >= disturb_at_) disturb();
     }
     EXPECT_TRUE(rig_.cluster.world().run_until([&] { return rig_.ended.size() == begun_; }, 5 * kTimeout));
     EXPECT_EQ(rig_.cluster.verdict(), "");
+    return borrowed_;
   }
 
  private:
@@ -62,13 +67,18 @@ class LimitedRun {
                             .error = "HTTP 502",
                             .source = one_of(random_, {kUnmarked, kBreak})};
     rig_.gateways_patience = any_scale(random_, 1ms, kLongestStep);
-    return random_.chance(0.6) ? Fate::kRuns
-                               : one_of(random_, {Fate::kIsGivenUp, Fate::kIsGivenUp, Fate::kMeetsAnError});
+    return random_.chance(rig_.borrows ? 0.85 : 0.6)
+               ? Fate::kRuns
+               : one_of(random_, {Fate::kIsGivenUp, Fate::kIsGivenUp, Fate::kMeetsAnError});
   }
 
   void check_step(const std::string& id) {
     std::erase_if(running_, [&](const auto& it) { return it.first <= now(); });
     running_.emplace(now() + rig_.plan_of(id).step, id);
+    if (rig_.calls[id].size() == 1) {
+      ++borrowed_;
+      if (random_.chance(0.15)) after(random_.between(0s, 500ms), [this] { disturb(); });
+    }
     std::string ids;
     for (const auto& [end, other] : running_) ids += ' ' + other;
     EXPECT_LE(running_.size(), places_)
@@ -92,11 +102,17 @@ class LimitedRun {
   }
 
   void disturb() {
-    disturb_at_ = now() + any_scale(random_, 500ms, 10s);
+    disturb_at_ = now() + (rig_.borrows ? 30s : any_scale(random_, 500ms, 10s));
+    if (rig_.borrows) flood();
+    if (rig_.borrows && trouble_ == Trouble::kAll && random_.chance(0.4)) return;
     const bool freezes = trouble_ == Trouble::kFreezes || (trouble_ == Trouble::kAll && random_.chance(0.4));
     if (freezes) return freeze(random_.below(rig_.dispatchers.size()));
     if (random_.chance(0.7)) return restart(pick(random_, rig_.dispatchers));
     for (DispatcherProcess& process : rig_.dispatchers) restart(process);
+  }
+
+  void flood() {
+    while (now() < end_ && begun_ < rig_.ended.size() + 2 * places_) begin_workflow();
   }
 
   // For about as long as the others take to drop it.
@@ -124,20 +140,29 @@ class LimitedRun {
   Rig rig_;
   std::multimap<Time, std::string> running_;  // By their ends.
   Time disturb_at_ = now() + 3s;
+  const Time end_ = now() + 60s;
   size_t begun_ = 0;
+  size_t borrowed_ = 0;
 };
 
-void run_seeds(Seeds usual, Trouble trouble) {
+void run_seeds(Seeds usual, Trouble trouble, Load load = Load::kFull) {
   const Seeds seeds = chosen_seeds(usual);
+  size_t borrowed = 0;
   for (uint64_t seed = seeds.first; seed < seeds.end() && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(text("seed ", seed));
-    LimitedRun(seed, trouble).run();
+    borrowed += LimitedRun(seed, trouble, load).run();
   }
+  EXPECT_EQ(borrowed > 0, load == Load::kWithLoans);
 }
 
 TEST(RandomLimits, HoldWhileDispatchersFreeze) { run_seeds({1, 8}, Trouble::kFreezes); }
 TEST(RandomLimits, HoldWhileDispatchersRestart) { run_seeds({1, 8}, Trouble::kRestarts); }
 TEST(RandomLimits, HoldForDroppedStepsAndLostAnswersToo) { run_seeds({1, 12}, Trouble::kAll); }
+TEST(RandomLoans, HoldWhileDispatchersFreeze) { run_seeds({1, 4}, Trouble::kFreezes, Load::kWithLoans); }
+TEST(RandomLoans, HoldWhileDispatchersRestart) { run_seeds({1, 6}, Trouble::kRestarts, Load::kWithLoans); }
+TEST(RandomLoans, HoldForDroppedStepsAndLostAnswersToo) {
+  run_seeds({1, 8}, Trouble::kAll, Load::kWithLoans);
+}
 
 }  // namespace
 }  // namespace metalog::sim

@@ -19,6 +19,7 @@ Host& add_client_host(SimCluster& cluster, std::string name) {
 struct Step {
   std::string id;
   std::string data = "{}";
+  bool is_lent = false;
 };
 
 // The records of a workflow's limited step, as one call sees them.
@@ -29,10 +30,15 @@ struct LimitedStep {
     if (record.id.starts_with(dispatcher::kSuspendPrefix)) has_place = record.seq == call.admitted;
     if (record.id.starts_with(dispatcher::kRevokedPrefix))
       is_revoked |= record.seq > call.admitted && call.time_ms < content["before"].count();
-    is_claimed |= record.id.starts_with(dispatcher::kClaimPrefix) && content["place"].count() == call.number;
+    const bool is_claim = record.id.starts_with(dispatcher::kClaimPrefix);
+    is_claimed |=
+        is_claim && (content["place"].count() == call.number || content["loan"].count() == call.number);
+    has_loan &=
+        !is_claim && !(record.id.starts_with(dispatcher::kSuspendPrefix) && record.seq > call.lent_at);
   }
 
   bool is_pending = true;
+  bool has_loan = false;
   bool has_place = false;
   bool is_revoked = false;
   bool is_claimed = false;
@@ -43,7 +49,9 @@ Step next_step(const client::Page& history, const Plan& plan, const dispatcher::
   size_t signals = 0;
   std::optional<uint64_t> due_ms;
   client::Record last;
-  LimitedStep step{.is_pending = !plan.limit.empty()};
+  LimitedStep step{.is_pending = !plan.limit.empty(),
+                   .has_loan = plan.step > 0s &&
+                               std::ranges::count(call.loans, plan.limit, &dispatcher::LimitUse::limit) > 0};
   for (const client::Record& record : history) {
     const bool lost = record.id.starts_with(dispatcher::kLostPrefix) || record.id == kErasedId;
     signals += record.id.starts_with(wire::kSignalPrefix) || lost ? 1 : 0;
@@ -58,6 +66,10 @@ Step next_step(const client::Page& history, const Plan& plan, const dispatcher::
   if (step.is_pending && step.has_place && !step.is_revoked) {
     return {text(dispatcher::kClaimPrefix, "k/0", last.seq),
             text(R"({"step":"step/limited","run":"1","place":)", call.number, '}')};
+  }
+  if (step.is_pending && step.has_loan) {
+    return {text(dispatcher::kClaimPrefix, "k/0", last.seq),
+            text(R"({"step":"step/limited","run":"1","loan":)", call.number, '}'), true};
   }
   if (step.is_pending) return {suspend, text(R"({"limit":")", plan.limit, R"(","call":)", call.number, '}')};
   if (plan.sleep == 0s || last.time_ms > due_ms.value_or(UINT64_MAX)) return {"result", plan.result};
@@ -284,12 +296,16 @@ void Rig::erase(const std::string& id) {
 }
 
 void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatcher::Answer)>& respond) {
-  const auto answer = [this, respond](dispatcher::Answer given) {
+  const std::string id(call.id);
+  const auto answer = [this, respond, id, number = call.number](dispatcher::Answer given) {
+    if (borrows && given.kind == Kind::kDone) {
+      if (!plans_[id].limit.empty()) given.limits = {{plans_[id].limit, 1}};
+      given.has_repaid = borrowed_until_[number] <= cluster.world().now();
+    }
     const bool is_marked = !has_old_handler || given.kind == Kind::kSuspect || given.kind == Kind::kGone;
     given.source = is_marked && given.kind != Kind::kRefused ? Source::kHandler : Source::kUnmarked;
     respond(std::move(given));
   };
-  const std::string id(call.id);
   calls[id].push_back(cluster.world().now());
   if (before_call) before_call(call);
   Fate drawn = fate(id);
@@ -347,7 +363,7 @@ void Rig::run(const std::string& id, const dispatcher::Call& call,
                      [=, this](const Reply<client::Appended>& reply) {
                        if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
                        if (reply && step.id.starts_with(dispatcher::kClaimPrefix))
-                         return call_step(id, call, answer);
+                         return call_step(id, call, step.is_lent, answer);
                        if (reply || reply.error().code == client::ErrorCode::kConflict)
                          return run(id, call, answer);
                        fail(reply.error());
@@ -356,12 +372,16 @@ void Rig::run(const std::string& id, const dispatcher::Call& call,
 }
 
 // As in the SDKs, the answer waits for the function, and the history shows its end.
-void Rig::call_step(const std::string& id, const dispatcher::Call& call,
+void Rig::call_step(const std::string& id, const dispatcher::Call& call, bool is_lent,
                     const std::function<void(dispatcher::Answer)>& answer) {
   const Plan& plan = plans_[id];
   Scheduler& scheduler = cluster.world().scheduler();
   ++steps_[id];
   on_step(id);
+  if (is_lent) {
+    borrowed_until_[call.number] = cluster.world().now() + plan.step;
+    return scheduler.after(plan.drops ? 0s : plan.step, [=, this] { run(id, call, answer); });
+  }
   const auto finish = [=, this, &scheduler,
                        end = cluster.world().now() + plan.step](const dispatcher::Answer& given) {
     if (!plans_[id].drops && steps_[id] == 1 && given.kind == Kind::kDone) return answer(given);

@@ -152,6 +152,7 @@ class Rig {
   dispatcher::Answer gateways_answer{.error = "HTTP 500", .source = dispatcher::Answer::Source::kUnmarked};
   Duration gateways_patience = 1s;
   bool has_old_handler = false;  // As those of 0.5.0, it marks few of its answers.
+  bool borrows = false;          // It uses loans, for the steps that are claimed. Those of 0.5.0 don't.
   std::map<std::string, std::vector<Time>> calls;
   // By the limit's name: when calls with a place began, and the most that were open together.
   std::map<std::string, std::vector<Time>> admissions;
@@ -169,7 +170,7 @@ class Rig {
   void insist(const std::function<void(std::function<void(bool)>)>& attempt);
   void run(const std::string& id, const dispatcher::Call& call,
            const std::function<void(dispatcher::Answer)>& answer);
-  void call_step(const std::string& id, const dispatcher::Call& call,
+  void call_step(const std::string& id, const dispatcher::Call& call, bool is_lent,
                  const std::function<void(dispatcher::Answer)>& answer);
 
   std::deque<WireLog> logs_;  // The users' and the function's: one for each engine.
@@ -177,7 +178,8 @@ class Rig {
   std::vector<Address> users_;
   size_t next_log_ = 0;
   std::map<std::string, Plan> plans_;
-  std::map<std::string, size_t> steps_;  // How often each workflow's has been called.
+  std::map<std::string, size_t> steps_;      // How often each workflow's has been called.
+  std::map<uint64_t, Time> borrowed_until_;  // By call: when the function under its loan ends.
   size_t signals_ = 0;
   size_t unacknowledged_ = 0;
 };

@@ -3,11 +3,13 @@
 import itertools
 import json
 import time
+import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from metalog import workflow
+from shop import Shop
 from step_keys import step_key
-from watching import PATIENCE_S
+from watching import PATIENCE_S, eventually
 from workflow_stories import CONCURRENT, Gate, Stories, story
 
 
@@ -102,7 +104,14 @@ class Limits(Stories):
         finish = self.held(id, "two_limits", "first", fields=place)
         self.assertEqual(json.loads(self.client.latest(id).data)["place"], 7)
         self.assertEqual(self.call(id, "two_limits", 508, fields=place)["calls"], [])
-        self.assertEqual(json.loads(finish()["text"]), {"call": 7, "outcome": "done"})
+        self.assertEqual(
+            json.loads(finish()["text"]),
+            {
+                "call": 7,
+                "outcome": "done",
+                "limits": [{"limit": "dhl", "steps": 1}, {"limit": "ups", "steps": 1}],
+            },
+        )
         self.assertNotIn("freed/7", self.ids(id))
 
     @story()
@@ -162,3 +171,105 @@ class Limits(Stories):
         workflow.cancel(self.client, id)
         self.assertEqual(self.call(id, "two_limits")["calls"], [])
         self.assert_ends(id, "cancelled")
+
+
+class Loans(Stories):
+    def lend(self, id, input=None, steps=9):
+        workflow.start(self.client, id, input)
+        loans = [{"limit": "dhl", "steps": steps}]
+        return {"call": 7, "report": True, "loans": loans, "lent_at": self.client.latest(id).seq}
+
+    def assert_gives(self, answer, calls, is_repaid):
+        self.assertEqual((answer["calls"], "repaid" in json.loads(answer["text"])), (calls, is_repaid))
+
+    @story()
+    def test_steps_use_one_in_turn_for_as_long_as_it_lasts(self, id):
+        answer = self.call(id, "three_labels", fields=self.lend(id, steps=2))
+        self.assert_gives(answer, ["first", "second"], is_repaid=True)
+        self.assertEqual(json.loads(answer["text"])["limits"], [{"limit": "dhl", "steps": 3}])
+        self.assertEqual(workflow.show(self.client, id).limit, "dhl")
+
+    @story()
+    def test_a_run_goes_on_from_its_place_to_its_loan_of_that_limit_alone(self, id):
+        for name, calls in ("three_labels", ["first", "second", "third"]), ("two_limits", ["first"]):
+            self.begin_with(own := f"{id}/{name}", name)
+            fields = self.lend(own) | {"admitted": self.client.latest(own).seq, "places": 1}
+            self.assert_gives(self.call(own, name, fields=fields), calls, is_repaid=True)
+
+    @story()
+    def test_a_failed_step_is_not_retried_under_it(self, id):
+        answer = self.call(id, "three_labels", fields=self.lend(id), fails=["first"])
+        self.assert_gives(answer, ["first"], is_repaid=True)
+
+    @story()
+    def test_a_run_that_fails_before_its_claim_leaves_it_to_a_copy(self, id):
+        fields = self.lend(id)
+        self.client.append(id, '{"in_step":false}', id="step/of other code")
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=False)
+
+    @story(*CONCURRENT)
+    def test_branches_ask_for_places_and_do_not_take_turns(self, id):
+        self.assert_gives(self.call(id, "limited_branches", fields=self.lend(id)), ["free"], is_repaid=True)
+        self.assertEqual(json.loads(self.client.latest(id).data)["places"], 3)
+
+    @story("node", "asyncio")
+    def test_a_dropped_call_keeps_it(self, id):
+        gate = Gate(self.client)
+        call = self.begin_call(id, "limited_race", fields=self.lend(id), holds={"label": gate.tag})
+        gate.await_run()
+        self.signal(id, "stop")
+        self.assert_gives(call(), ["label"], is_repaid=False)
+        gate.open()
+
+    @story()
+    def test_a_copy_of_the_call_neither_uses_nor_repays_it(self, id):
+        finish = self.held(id, "three_labels", "first", fields=(fields := self.lend(id)))
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=False)
+        self.assert_gives(finish(), ["first"], is_repaid=True)
+
+    @story()
+    def test_a_copy_that_loses_the_claim_drops_its_own(self, id):
+        answer, gate = self.stalled(id, "three_labels", "call/", fields=self.lend(id))
+        claim = json.dumps({"step": "step/first", "run": "other", "loan": 7})
+        self.client.append(id, claim, id=f"call/{step_key(self.client, id, 'step/first')[:16]}/1")
+        gate.open()
+        self.assert_gives(answer(), [], is_repaid=False)
+
+    @story()
+    def test_a_claim_never_follows_a_suspension_however_many_signals_overtake_it(self, id):
+        answer, *gates = self.stalled(id, "three_labels", *["call/"] * 5, fields=self.lend(id))
+        for gate, next in itertools.pairwise(gates):
+            self.signal(id, "noise")
+            gate.open()
+            next.await_run()
+        self.client.append(id, "{}", id="workflow/suspend/0")
+        gates[-1].open()
+        self.assert_gives(answer(), [], is_repaid=True)
+
+    @story()
+    def test_it_outlasts_its_runs_checkpoint_and_a_late_copy_has_none(self, id):
+        fields = self.lend(id, "round", steps=4)
+        self.assertEqual(len(self.call(id, "three_labels", fields=fields)["calls"]), 4)
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=False)
+
+    @story()
+    def test_it_is_not_for_a_later_workflow_with_that_id(self, id):
+        earlier = self.client.append("filler", "").seq
+        fields = self.lend(id) | {"lent_at": earlier}
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=False)
+
+
+class OnACluster(unittest.TestCase):
+    def test_a_limit_that_is_far_from_full_soon_costs_no_suspension(self):
+        shop, numbers = self.enterContext(Shop()), itertools.count()
+        workflow.set_limit(shop.client, "shop/", "dhl", concurrency=100, per_second=10_000)
+
+        def goes_through():
+            workflow.start(shop.client, id := f"shop/limited/{next(numbers)}")
+            workflow.result(shop.client, id, timeout=PATIENCE_S)
+            self.assertEqual(shop.books(id), ["label", "pickup"])
+            return not any(it.id.startswith("workflow/suspend/") for it in shop.client.records(id))
+
+        for release in 1, 2:
+            shop.deploy("shop/limited/", release)
+            eventually("a workflow needs one call", goes_through)

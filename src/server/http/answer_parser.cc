@@ -30,7 +30,13 @@ Answer reported(const json::View& report) {
                 .has_spare_attempts = says("spare"),
                 .is_unfit = says("unfit"),
                 .is_busy = says("busy"),
-                .source = Answer::Source::kHandler};
+                .source = Answer::Source::kHandler,
+                .has_repaid = says("repaid")};
+  report["limits"].for_each_element([&](const json::View& use) {
+    const auto steps = static_cast<uint32_t>(std::min<uint64_t>(use["steps"].count(), UINT32_MAX));
+    if (answer.limits.size() < 2 * dispatcher::kMostLoans)
+      answer.limits.push_back({use["limit"].text(), steps});
+  });
   report["claims"].for_each_element(
       [&](const json::View& end) { dispatcher::FailedCall::add_claim(answer.claims, end.text()); });
   return answer;

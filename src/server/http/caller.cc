@@ -296,6 +296,15 @@ Result<Destination> destination_of(const dispatcher::Function& function, Authori
   return to;
 }
 
+void write_loans(std::string& body, const dispatcher::Call& call) {
+  body.append(R"(,"lent_at":)").append(std::to_string(call.lent_at)).append(R"(,"loans":[)");
+  for (const auto& [limit, steps] : call.loans) {
+    json::append_string(body += R"({"limit":)", limit);
+    body.append(R"(,"steps":)").append(std::to_string(steps)).append("},");
+  }
+  body.back() = ']';
+}
+
 // A call as it goes to another thread.
 struct SignedCall {
   dispatcher::Call call;  // Without its ID.
@@ -417,6 +426,7 @@ class CallingThread {
     if (!call.next_version.empty()) body_ += R"(,"next_version":)" + json::quoted(call.next_version);
     if (call.is_in_group) body_ += R"(,"group":true)";
     if (call.places > 0) body_ += text(R"(,"admitted":)", call.admitted, R"(,"places":)", call.places);
+    if (!call.loans.empty()) write_loans(body_, call);
     boost::algorithm::hex_lower(keys.voucher, std::back_inserter(body_ += R"(,"voucher":")"));
     body_.append(R"(","time":)").append(std::to_string(call.time_ms)).append(to->body_end);
     out = to->head;

@@ -5,10 +5,11 @@ import { Client, workflow } from "metalog";
 
 const client = new Client({ timeoutMs: 60e3 });
 
-function book(context, step, what) {
+function book(context, step, what, options) {
   return context.step(
     step,
     async (key) => void (await client.append(`bank/${context.id}`, what, { id: key, hold: true })),
+    options,
   );
 }
 
@@ -41,6 +42,10 @@ function workflowsOf(release) {
       await context.waitFor("go");
       await book(context, "ship", "ship");
       return release;
+    },
+
+    async "shop/limited/"(context) {
+      for (const what of ["label", "pickup"]) await book(context, what, what, { limit: "dhl" });
     },
 
     /** It lists the release of each of its rounds. */

@@ -11,11 +11,11 @@ from metalog import workflow
 client = metalog.AsyncClient(timeout=60)
 
 
-def book(context, step, what):
+def book(context, step, what, **options):
     async def call(key):
         await client.append(f"bank/{context.id}", what, id=key, hold=True)
 
-    return context.step(step, call)
+    return context.step(step, call, **options)
 
 
 @cache
@@ -47,7 +47,11 @@ def handler(release):
         releases = [*releases, release]
         return workflow.Checkpoint(releases) if await context.wait_for("go") else releases
 
-    functions = renamed, alike, patched, ledger
+    async def limited(context, _):
+        for what in "label", "pickup":
+            await book(context, what, what, limit="dhl")
+
+    functions = renamed, alike, patched, ledger, limited
     return workflow.asgi_app(client, {f"shop/{it.__name__}/": it for it in functions})
 
 

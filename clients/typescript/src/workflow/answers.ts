@@ -1,4 +1,5 @@
 // What a handler says of a call. docs/protocol/dispatcher.md describes both forms.
+import type { LimitUse } from "./loans.js";
 
 const MAX_NAMED_CLAIMS = 32;
 const MAX_ERROR_CHARACTERS = 1000;
@@ -23,6 +24,8 @@ export interface Verdict {
   isUnfit?: boolean;
   /** A step's function may still be using a place under a limit. */
   isBusy?: boolean;
+  limits?: LimitUse[];
+  hasRepaid?: boolean;
 }
 
 export interface Answer {
@@ -54,6 +57,8 @@ export function reportOf(call: number, verdict: Verdict): Answer {
     spare: verdict.hasSpareAttempts || undefined,
     unfit: verdict.isUnfit || undefined,
     busy: verdict.isBusy || undefined,
+    limits: verdict.limits,
+    repaid: verdict.hasRepaid || undefined,
   });
   return { status: 200, text, headers: { "content-type": "application/json" } };
 }

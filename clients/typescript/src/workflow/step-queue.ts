@@ -58,6 +58,7 @@ export class StepQueue {
     const { dispatch } = this;
     let uncalled = NONE;
     for (const it of this.#uncalled) if (this.#isOpen(it)) uncalled = withStep(uncalled, it);
+    dispatch?.loans?.giveUpIfShared(uncalled);
     const failed = uncalled.find((it) => it.failure);
     this.failsAt = Infinity;
     if (failed) this.#throwUnlessDelayed(uncalled.filter((it) => it.failure));

@@ -53,6 +53,10 @@ struct Options {
   size_t most_unwritten_entries = 250'000;  // Of a partition's index of outcomes.
 };
 
+// A run begins steps under a loan for only so long, so that a limit which fills up or falls soon binds it
+// too.
+inline constexpr Duration kTimeToBorrow = 5s;
+
 struct Call {
   uint64_t number = 0;                       // Its run's suspension repeats it.
   std::shared_ptr<const Function> function;  // The same for as long as the function doesn't change.
@@ -66,7 +70,9 @@ struct Call {
   bool asks_for_report = true;
   std::string next_version;  // For its checkpoint, if a new workflow would get another than the function's.
   std::string traceparent;
-  bool is_check = false;  // It only asks whether the function fits the history.
+  bool is_check = false;        // It only asks whether the function fits the history.
+  std::vector<LimitUse> loans;  // Each is one place, under which so many steps may be called in turn.
+  uint64_t lent_at = 0;         // A suspension after this number ends them.
 };
 
 class Caller {

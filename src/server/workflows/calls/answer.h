@@ -8,6 +8,15 @@
 
 namespace metalog::dispatcher {
 
+// So many steps of one run, under the limit with this name.
+struct LimitUse {
+  std::string limit;
+  uint32_t steps = 0;
+};
+
+// Of one call.
+inline constexpr size_t kMostLoans = 8;
+
 struct Answer {
   enum class Kind : uint8_t {
     kDone,
@@ -44,6 +53,8 @@ struct Answer {
   bool is_unfit = false;            // Its code doesn't fit the history, and another instance's may.
   bool is_busy = false;             // A step's function may still be using a place under a limit.
   Source source = Source::kNobody;
+  std::vector<LimitUse> limits;  // At least the steps that it has called under its loans.
+  bool has_repaid = false;       // No step is using its loans, and none can any more.
 };
 
 }  // namespace metalog::dispatcher

@@ -25,7 +25,8 @@ constexpr size_t kTimersInATurn = 256;
 }  // namespace
 
 Calls::Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach,
-             Errands& errands, std::function<void(const std::string& name, Pool&)> on_new_pool)
+             Errands& errands, std::function<void(const std::string& name, Pool&)> on_new_pool,
+             LoanBook::IsAlive is_alive)
     : context_(context),
       partitions_(partitions),
       pools_(pools),
@@ -41,7 +42,8 @@ Calls::Calls(Context& context, const Partitions& partitions, Pools& pools, Funct
                      stop_asking(it);
                      enqueue(*partitions_[it.shard], it.handle, Queue::kAdmitted);
                    },
-               .on_new_pool = std::move(on_new_pool)}) {}
+               .on_new_pool = std::move(on_new_pool),
+               .is_alive = std::move(is_alive)}) {}
 
 void Calls::set_functions(const std::vector<Function>& functions) {
   routing_ = Routing(functions);
@@ -117,6 +119,7 @@ void Calls::route_again() {
 
 void Calls::set_seats(size_t seats) {
   seats_ = seats;
+  limits_.set_seats(seats);
   for (auto& [name, route] : routes_) route.lane.set_seats(seats);
 }
 
@@ -294,7 +297,7 @@ void Calls::bequeath(const std::function<void(bool is_listed)>& done) {
     calls.push_back({open.target.id, open.position, open.permit->gate_key(), open.permit->places(),
                      context_.log_time_ms() + (at - context_.now()) / 1ms});
   }
-  limits_.orphans().bequeath(calls, done);
+  limits_.stop_lending([this, calls, done] { limits_.orphans().bequeath(calls, done); });
 }
 
 Time Calls::poll(bool may_call) {
@@ -422,6 +425,12 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
                      .asks_for_report = asks_for_report,
                      .traceparent = std::string(table.traceparent(queued.handle))}};
   CHECK(address(open.call, route.name));
+  // Only a report repays a loan, and an errand's answer has no room for that.
+  if (!open.runner && workflow.failures == 0 && !is_slow(queued.queue)) {
+    open.loans = route.borrowing.lend(limits_, open.call, context_.now());
+    open.call.lent_at = open.position;
+    loans_ += open.loans.size();
+  }
   open.call.id = {};
   if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
     open.lingers_from = context_.now() + kTimeBeforeLingering;
@@ -465,6 +474,7 @@ void Calls::describe(Health& health) const {
   health.counter("dispatcher_scheduled_starts_total", "Workflows that schedules have started.",
                  scheduler_.starts());
   health.gauge("dispatcher_limited_workflows", "Workflows that wait for a step's limit.", limits_.waiting());
+  health.counter("dispatcher_loans_total", "Places under limits that calls got before they asked.", loans_);
   health.gauge("dispatcher_backlog", "Workflows that wait for their function to have room.", queued);
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/actor/actor.h"
 #include "server/workflows/base/late_starts.h"
+#include "server/workflows/calls/borrowing.h"
 #include "server/workflows/calls/inquiry.h"
 #include "server/workflows/calls/lane.h"
 #include "server/workflows/calls/pins.h"
@@ -24,7 +25,7 @@ struct FunctionMetrics {
 class Calls {
  public:
   Calls(Context& context, const Partitions& partitions, Pools& pools, FunctionReach& reach, Errands& errands,
-        std::function<void(const std::string& name, Pool&)> on_new_pool);
+        std::function<void(const std::string& name, Pool&)> on_new_pool, LoanBook::IsAlive is_alive);
 
   void set_functions(const std::vector<Function>& functions);
   void set_limits(const std::vector<Limit>& limits);
@@ -33,7 +34,7 @@ class Calls {
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
   // The dispatchers have changed, and one may have left calls open.
-  void look_for_orphans() { limits_.orphans().read(); }
+  void look_for_orphans() { limits_.read_lost_places(); }
   Limits& limits() { return limits_; }
   // Gives the call the function with this name. False if that doesn't serve its workflow's ID, or is paused.
   bool address(Call& call, const std::string& name) const;
@@ -75,6 +76,7 @@ class Calls {
     bool is_lingering = false;
     std::optional<Answer> doubtful;  // Then no other answer will come.
     std::unique_ptr<Inquiry> inquiry;
+    Borrowing::Loans loans;
   };
 
   // One function's. It outlasts that for as long as it has calls.
@@ -84,6 +86,7 @@ class Calls {
     Lane lane;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
     LateStarts late_starts;
+    Borrowing borrowing;
     Time quiet_until{};
     Time repeats_at{};  // The calls that were repeated for other code have used up the time until then.
     uint64_t calls = 0;
@@ -116,6 +119,7 @@ class Calls {
   void time_out(Route& route, uint64_t number);
   void hang_up(Open& open, uint64_t number);
   void on_reply(Route& route, uint64_t number, const Answer& answer);
+  void settle_loans(Route& route, Open& open, const Answer& answer);
   void on_finding(Route& route, uint64_t number, Inquiry::Finding finding);
   // Closes the call. `may_be_overload` says that something else than the handler has given that error, and
   // that no run has begun.
@@ -164,6 +168,7 @@ class Calls {
   uint64_t failures_ = 0;
   uint64_t refusals_ = 0;
   uint64_t unrouted_ = 0;
+  uint64_t loans_ = 0;
 };
 
 }  // namespace metalog::dispatcher

@@ -52,6 +52,7 @@ uint16_t hash_of_error(Bytes error) {
 void Calls::time_out(Route& route, uint64_t number) {
   Open& open = route.open.at(number);
   const bool is_over = open.over_since != kNever;
+  settle_loans(route, open, {});
   if (!open.doubtful) {
     if (!open.runner) reach_.note_call(route.name, is_over);
     hang_up(open, number);
@@ -73,6 +74,7 @@ void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
   const Time now = context_.now();
   Open& open = route.open.at(number);
   if (!open.runner) reach_.note_call(route.name, answer.has_come_over_http());
+  settle_loans(route, open, answer);
   route.lane.throttle.pause_until(now + std::min(answer.retry_after, kLongestPause));
   const bool seems_done = answer.kind == Answer::Kind::kDone;
   if (seems_done) route.has_old_handler = answer.source == Source::kUnmarked;
@@ -103,6 +105,14 @@ void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
       [this, &route, number](Inquiry::Finding finding) { on_finding(route, number, finding); });
 }
 
+void Calls::settle_loans(Route& route, Open& open, const Answer& answer) {
+  route.borrowing.settle(limits_, open.call, std::exchange(open.loans, {}), answer);
+  const Partition* partition = partitions_[open.target.shard].get();
+  if (partition == nullptr || answer.kind != Answer::Kind::kDone) return;
+  for (const LimitUse& use : answer.limits)
+    route.borrowing.note_use(limits_, open.target.id, partition->table().hasher(), use, context_.now());
+}
+
 void Calls::on_finding(Route& route, uint64_t number, Inquiry::Finding finding) {
   const Open& open = route.open.at(number);
   Answer answer = open.doubtful.value_or(Answer());
@@ -121,6 +131,7 @@ void Calls::on_answer(Route& route, uint64_t number, const Answer& answer, bool 
   auto node = route.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
+  CHECK(open.loans.empty());
   CHECK(deadlines_.erase({open.began + open.timeout, number}) == 1);
   Partition* partition = partitions_[open.target.shard].get();
   const std::optional<Table::Handle> called = find(open.target, Activity::kCalled);

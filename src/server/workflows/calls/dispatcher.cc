@@ -50,7 +50,7 @@ void Dispatcher::ask_for_partitions() {
                     Roster::Hooks{.describe = [this](Beat& beat) { describe(beat); },
                                   .on_change = [this] { take_seat(); },
                                   .on_others_beat = std::bind_front(&Dispatcher::on_others_beat, this),
-                                  .on_loss = std::bind_front(&OrphanSearch::begin, &orphan_search_)});
+                                  .on_loss = std::bind_front(&Dispatcher::on_loss, this)});
     ask_for_erasures();
   });
 }
@@ -108,6 +108,11 @@ void Dispatcher::take_seat() {
   context_.report(Severity::kInfo,
                   text("dispatching workflows, with ", std::count(owned.begin(), owned.end(), true),
                        " of the ", owned.size(), " partitions"));
+}
+
+void Dispatcher::on_loss(const std::optional<Bids>& bids) {
+  calls_.limits().loan_book().read();
+  orphan_search_.begin(bids);
 }
 
 void Dispatcher::on_others_beat(const Beat& beat) {

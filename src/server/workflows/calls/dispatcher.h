@@ -41,6 +41,7 @@ class Dispatcher final : Partition::Listener {
   void ask_for_partitions();
   void ask_for_erasures();
   void take_seat();
+  void on_loss(const std::optional<Bids>& bids);
   void on_others_beat(const Beat& beat);
   void on_letter(const ErrandLetter& letter, uint64_t time_ms);
   void leave(bool has_listed_calls);
@@ -70,9 +71,13 @@ class Dispatcher final : Partition::Listener {
   Errands errands_{context_, post_, function_reach_, roster_};
   ErrandRunner errand_runner_{
       context_, post_, [this](Call& call, const std::string& name) { return calls_.address(call, name); }};
-  Calls calls_{context_, partitions_,
-               pools_,   function_reach_,
-               errands_, [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); }};
+  Calls calls_{context_,
+               partitions_,
+               pools_,
+               function_reach_,
+               errands_,
+               [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); },
+               [this](const std::string& name, uint64_t boot) { return roster_->is_alive(name, boot); }};
   Checks checks_{context_, calls_};
   OrphanSearch orphan_search_{
       context_,

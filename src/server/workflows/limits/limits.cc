@@ -12,7 +12,6 @@ constexpr Duration kShortestRest = 20ms;
 constexpr Duration kPoolPeriod = 25ms;
 constexpr Duration kSweepPeriod = 250ms;
 
-uint64_t key_of(const Limit& limit, const LimitName& name) { return hash64(limit.prefix, name.whole); }
 std::string pool_name(uint64_t key) { return text(kPoolPrefix, std::hex, key); }
 
 }  // namespace
@@ -34,6 +33,19 @@ void Limits::Permit::set_in_use(bool is_in_use) {
   gate_.unused = is_in_use ? gate_.unused - places_ : gate_.unused + places_;
 }
 
+uint64_t Limits::key_of(const Limit& limit, const LimitName& name) {
+  return hash64(limit.prefix, name.whole);
+}
+
+Limits::Gate& Limits::gate_for(const std::shared_ptr<Rule>& rule, const LimitName& name,
+                               const TagHasher& hasher) {
+  hasher_ = hasher;
+  const uint64_t key = key_of(rule->limit, name);
+  Gate& gate = gates_[key];
+  std::tie(gate.key, gate.name, gate.rule) = std::tie(key, name, rule);
+  return gate;
+}
+
 void Limits::set(const std::vector<Limit>& limits) {
   rules_.clear();
   resting_.clear();
@@ -45,6 +57,7 @@ void Limits::set(const std::vector<Limit>& limits) {
       gate.rule = rule;
     } else {
       while (gate.wanted > 0) take_first(gate);
+      gate.fund.wanted_until = {};
     }
     put_in_line(gate);
   }
@@ -117,12 +130,9 @@ bool Limits::admit(Waiter waiter) {
   }
   const Table& table = partitions_[waiter.shard]->table();
   const LimitWait& wait = *table.limit_wait(waiter.handle);
-  hasher_ = table.hasher();
-  const std::shared_ptr<Rule> rule = rule_for(table.at(waiter.handle).id(), wait.name, hasher_);
+  const std::shared_ptr<Rule> rule = rule_for(table.at(waiter.handle).id(), wait.name, table.hasher());
   CHECK(rule != nullptr);
-  const uint64_t key = key_of(rule->limit, wait.name);
-  Gate& gate = gates_[key];
-  std::tie(gate.key, gate.name, gate.rule) = std::tie(key, wait.name, rule);
+  Gate& gate = gate_for(rule, wait.name, table.hasher());
   // One that a signal has woken meanwhile keeps its place in the queue.
   if (!gate.members.emplace(waiter, wait.places).second) return false;
   gate.queue.push(table.fair_key(waiter.handle), waiter);
@@ -159,9 +169,20 @@ void Limits::return_permit(Waiter waiter, std::unique_ptr<Permit> permit) {
   permits_[waiter] = std::move(permit);
 }
 
+void Limits::read_lost_places() {
+  orphans_.read();
+  book_.read();
+}
+
 Time Limits::poll() {
+  const Time next = serve_gates();
+  return std::min(next, book_.poll());
+}
+
+Time Limits::serve_gates() {
   if (gates_.empty()) return kNever;
   const Time now = context_.now();
+  written_off_.erase(written_off_.begin(), written_off_.upper_bound(now));
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepPeriod;
     std::erase_if(permits_, [&](const auto& it) { return places_wanted(it.first, it.second->gate_) == 0; });
@@ -175,6 +196,7 @@ Time Limits::poll() {
     next = std::min(next, serve(gate));
     if (gate.state == Gate::State::kAtTurn || gate.taken > 0 || gate.pool != nullptr) return false;
     if (gate.pace && gate.pace->is_reserving()) return false;
+    if (now < gate.fund.wanted_until || gate.fund.size > 0) return false;
     if (gate.state == Gate::State::kEmpty) gates_.erase(key);
     return true;
   });
@@ -224,23 +246,31 @@ Time Limits::serve(Gate& gate) {
     }
     update_pool(gate);
   }
+  set_starts_aside(gate);
   const bool is_asking =
       (gate.pace && gate.pace->is_reserving()) || (gate.pool != nullptr && gate.pool->is_asking());
   gate.rule->opening += gate.unused > 0 || is_asking ? 1 : 0;
   return next;
 }
 
+bool Limits::may_give_places(const Gate& gate) const {
+  if (orphans_.is_reading() || book_.is_reading() || is_shut(gate.rule->limit, gate.key)) return false;
+  return gate.rule->limit.concurrency == 0 || is_sure_of_places();
+}
+
+void Limits::begin_pace(Gate& gate) {
+  if (const double per_second = gate.rule->limit.per_second; per_second > 0 && !gate.pace)
+    gate.pace.emplace(context_, text(wire::kDispatchersPrefix, pool_name(gate.key)), per_second);
+}
+
 void Limits::grant(Gate& gate) {
-  if (orphans_.is_reading() || is_shut(gate.rule->limit, gate.key)) return;
-  const Limit& limit = gate.rule->limit;
-  if (limit.concurrency > 0 && !is_sure_of_places()) return;
-  if (limit.per_second > 0 && !gate.pace)
-    gate.pace.emplace(context_, text(wire::kDispatchersPrefix, pool_name(gate.key)), limit.per_second);
-  const uint32_t room = limit.concurrency > 0 ? gate.pool->room() : UINT32_MAX;
+  if (!may_give_places(gate)) return;
+  begin_pace(gate);
+  const uint32_t room = gate.rule->limit.concurrency > 0 ? gate.pool->room() : UINT32_MAX;
   while (gate.wanted > 0 && gate.taken < room) {
     // While the function is full, permits must not pile up and then be used together.
     if (gate.pace && gate.unused >= gate.pace->batch()) return;
-    if (gate.pace && !gate.pace->has_due_start()) return gate.pace->reserve(gate.wanted);
+    if (gate.pace && !gate.pace->has_due_start()) return reserve_starts(gate);
     const Waiter waiter = take_first(gate);
     const uint32_t places = std::min(places_wanted(waiter, gate), room - gate.taken);
     if (places == 0) continue;
@@ -252,7 +282,9 @@ void Limits::grant(Gate& gate) {
 
 void Limits::update_pool(Gate& gate) {
   const uint32_t concurrency = gate.rule->limit.concurrency;
-  const size_t demand = gate.taken + (gate.state == Gate::State::kAtTurn ? gate.wanted : 0);
+  size_t demand = gate.taken + (gate.state == Gate::State::kAtTurn ? gate.wanted : 0);
+  set_places_aside(gate, demand);
+  demand += gate.fund.spare;
   if (gate.pool == nullptr) {
     if (concurrency == 0 || demand == 0) return;
     const std::string name = pool_name(gate.key);
@@ -260,9 +292,10 @@ void Limits::update_pool(Gate& gate) {
         &pools_.try_emplace(name, context_.options.name, concurrency, Pool::Idle::kFreed).first->second;
     hooks_.on_new_pool(name, *gate.pool);
   }
-  gate.pool->set_limit(concurrency - std::min(concurrency, orphans_.places_at(gate.key)));
+  const uint64_t lost = uint64_t{orphans_.places_at(gate.key)} + book_.lost_places_at(gate.key);
+  gate.pool->set_limit(concurrency - std::min<uint64_t>(concurrency, lost));
   gate.pool->set_demand(gate.taken, demand, context_.now());
-  if (demand > 0 || !gate.pool->is_unused()) return;
+  if (demand > 0 || gate.fund.size > 0 || !gate.pool->is_unused()) return;
   pools_.erase(pool_name(gate.key));
   gate.pool = nullptr;
 }

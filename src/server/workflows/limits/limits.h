@@ -1,10 +1,13 @@
 // Admits the workflows whose next step has a limit. Each name under a limit has a *gate*, at which they wait.
 // A gate gets places from a pool that all dispatchers share, and its starts from a pace.
+// limits_loans.cc has the places that calls get before they ask.
 #pragma once
 
 #include <set>
 
 #include "server/workflows/base/fair_queue.h"
+#include "server/workflows/base/recent_peak.h"
+#include "server/workflows/limits/loan_book.h"
 #include "server/workflows/limits/orphans.h"
 #include "server/workflows/limits/pace.h"
 #include "server/workflows/roster/pool.h"
@@ -43,6 +46,23 @@ class Limits {
     bool is_in_use_ = true;
   };
 
+  // One place, and under a rate some starts. The same holds for it, but give it to `repay` or `write_off`.
+  class Loan {
+   public:
+    Loan(Gate& gate, uint32_t starts, Time until);
+    Loan(const Loan&) = delete;
+    ~Loan();
+
+    uint32_t steps() const;
+
+   private:
+    friend class Limits;
+
+    Permit permit_;
+    const uint32_t starts_;
+    const Time until_;  // No step under it counts after this.
+  };
+
   struct ShutGate {
     uint64_t key = 0;
     uint32_t concurrency = 0;
@@ -52,6 +72,7 @@ class Limits {
     std::function<bool(Waiter)> has_function;
     std::function<void(Waiter)> on_admitted;
     std::function<void(const std::string& name, Pool&)> on_new_pool;
+    LoanBook::IsAlive is_alive;
   };
 
   Limits(Context& context, const Partitions& partitions, Pools& pools, Hooks hooks)
@@ -68,6 +89,16 @@ class Limits {
   void drop_permit(Waiter waiter) { permits_.erase(waiter); }
   // After a call that did nothing.
   void return_permit(Waiter waiter, std::unique_ptr<Permit> permit);
+  // A run of that workflow has named the limit. False if no call can get a loan of it.
+  bool want_loans(Bytes id, const LimitName& name, const TagHasher& hasher);
+  // Null unless its gate has places to spare. Under a rate, it is for up to so many steps.
+  std::unique_ptr<Loan> lend(Bytes id, const LimitName& name, uint32_t steps, Duration timeout);
+  // At most so many steps were called under it.
+  void repay(std::unique_ptr<Loan> loan, uint32_t steps);
+  void write_off(std::unique_ptr<Loan> loan);
+  // The others will then leave only the places alone that are still lent.
+  void stop_lending(std::function<void()> done);
+  void set_seats(size_t seats) { seats_ = seats; }
   // Returns when to poll again.
   Time poll();
   // When a gate will next have something to do, by itself.
@@ -76,6 +107,9 @@ class Limits {
   void note_skip(Duration skip);
   size_t waiting() const { return waiting_; }
   Orphans& orphans() { return orphans_; }
+  LoanBook& loan_book() { return book_; }
+  // Call it whenever a dispatcher may have left. No gate gives a place meanwhile.
+  void read_lost_places();
   // From then on this dispatcher may have lost its pools' places, and has no permits for them but those in
   // use.
   void set_sure_of_places(Time until);
@@ -99,6 +133,18 @@ class Limits {
     size_t opening = 0;  // Its gates that have had a turn, and whose calls have yet to begin.
   };
 
+  // What a gate has for loans.
+  struct Fund {
+    Time wanted_until{};
+    Time rest_until{};
+    uint32_t size = 0;   // The places that the book is to allow,
+    uint32_t lent = 0;   // those that are lent,
+    uint32_t spare = 0;  // and those that it asks of the pool for further loans.
+    RecentPeak most_lent;
+    uint32_t starts = 0;  // They are due, and not lent.
+    uint32_t lent_starts = 0;
+  };
+
   struct Gate {
     enum class State { kEmpty, kInLine, kAtTurn, kResting };
 
@@ -113,8 +159,11 @@ class Limits {
     uint32_t unused = 0;  // and of those among them whose calls haven't begun.
     Pool* pool = nullptr;
     std::optional<Pace> pace;
+    Fund fund;
   };
 
+  static uint64_t key_of(const Limit& limit, const LimitName& name);
+  Gate& gate_for(const std::shared_ptr<Rule>& rule, const LimitName& name, const TagHasher& hasher);
   const Rule* rule_for(Waiter waiter) const;
   std::shared_ptr<Rule> rule_for(Bytes id, const LimitName& name, const TagHasher& hasher) const;
   bool is_shut(const Limit& limit, uint64_t gate) const;
@@ -124,14 +173,23 @@ class Limits {
   void put_in_line(Gate& gate);
   // Returns when to serve it again.
   Time serve(Gate& gate);
+  Time serve_gates();
+  bool may_give_places(const Gate& gate) const;
+  void begin_pace(Gate& gate);
   void grant(Gate& gate);
   void update_pool(Gate& gate);
+  bool is_lending(const Gate& gate) const;
+  void set_places_aside(Gate& gate, size_t demand);
+  void set_starts_aside(Gate& gate);
+  uint32_t missing_starts(Gate& gate);
+  void reserve_starts(Gate& gate);
 
   Context& context_;
   const Partitions& partitions_;
   Pools& pools_;
   const Hooks hooks_;
   Orphans orphans_{context_};
+  LoanBook book_{context_, hooks_.is_alive};
   TagHasher hasher_;
   std::vector<std::shared_ptr<Rule>> rules_;
   std::map<uint64_t, Gate> gates_;
@@ -139,10 +197,13 @@ class Limits {
   std::set<std::string> shut_;  // By their pools' names.
   std::multimap<Time, Gate*> resting_;
   std::map<Waiter, std::unique_ptr<Permit>> permits_;
+  std::multimap<Time, std::unique_ptr<Loan>> written_off_;
   size_t waiting_ = 0;
+  size_t seats_ = 1;
   Time sweep_at_{};
   Time sure_until_{};
   bool are_all_shut_ = false;
+  bool is_leaving_ = false;
 };
 
 }  // namespace metalog::dispatcher

@@ -33,7 +33,7 @@ bool OrphanSearch::is_searching() const {
 void OrphanSearch::go_on() {
   if (context_.now() >= search_->until || (!is_searching() && hooks_.have_all_searched())) {
     search_.reset();
-    limits_.orphans().read();
+    limits_.read_lost_places();
     return limits_.open_all();
   }
   const auto is_loading = [](const auto& it) { return it && it->is_owned() && !it->is_ready(); };

@@ -47,6 +47,10 @@ bool Pool::may_be_used_elsewhere() const {
   return left_by_others([](const Bid& other) { return other.has; }) < limit_;
 }
 
+uint32_t Pool::unwanted_by_others() const {
+  return left_by_others([](const Bid& other) { return other.wants; });
+}
+
 void Pool::set_members(const std::vector<std::string>& members, size_t seats) {
   std::erase_if(others_,
                 [&](const auto& other) { return !std::ranges::binary_search(members, other.first); });
@@ -121,7 +125,7 @@ void Pool::compute_allotment() {
 Bid Pool::next_bid() const {
   const uint32_t wants = std::max(demand_, std::min(recent_demand_, room()));
   uint32_t asks = std::min(wants, fair_places());
-  if (const uint32_t unwanted = left_by_others([](const Bid& other) { return other.wants; });
+  if (const uint32_t unwanted = unwanted_by_others();
       idle_ == Idle::kSpread && seats_ > 0 && unwanted > wants) {
     const uint32_t free = left_by_others([](const Bid& other) { return std::max(other.has, other.wants); });
     asks = std::max(asks, std::min<uint32_t>(wants + allotment_of(unwanted - wants, seat_, seats_), free));

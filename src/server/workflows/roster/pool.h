@@ -50,6 +50,7 @@ class Pool {
   bool is_pressing() const;
   bool is_asking() const { return demand_ > granted_ && next_bid().asks > granted_; }
   bool may_be_used_elsewhere() const;
+  uint32_t unwanted_by_others() const;
   // Then nobody has been told of a bid, so it may go.
   bool is_unused() const { return bid_ == Bid() && logged_ == 0 && !has_news(); }
 

@@ -1,7 +1,7 @@
 """What a handler says of a call. docs/protocol/dispatcher.md describes both forms."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -24,6 +24,8 @@ class Answer(NamedTuple):
     has_spare_attempts: bool = False  # Of a suspect.
     is_unfit: bool = False  # Other code that is deployed may fit the history.
     is_busy: bool = False  # A step's function may still be using a place under a limit.
+    limits: Mapping[str, int] | None = None  # By limit: how many steps have wanted a place.
+    has_repaid: bool = False
     is_report: bool = False
 
     def report(self, call: int) -> "Answer":
@@ -35,6 +37,9 @@ class Answer(NamedTuple):
             "spare": self.has_spare_attempts,
             "unfit": self.is_unfit,
             "busy": self.is_busy,
+            "limits": self.limits
+            and [{"limit": name, "steps": steps} for name, steps in self.limits.items()],
+            "repaid": self.has_repaid,
         }
         content = {"call": call, "outcome": _OUTCOMES.get(self.status, "failed")}
         return Answer(200, json.dumps(content | {k: v for k, v in details.items() if v}), is_report=True)

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from ._causes import summary_of
 from ._entries import CALL_PREFIX, PLACED_PREFIX, STOP_STEPS, Claim, Entry
-from ._recorder import Recorder
+from ._recorder import Place, Recorder
 from ._renewals import Renewals
 from ._timer import Timer, timer_fields
 from ._values import Content, encode
@@ -62,7 +62,9 @@ class Claims:
         shared = () if self._attempts else self._all()[_SHARED_CLAIM - 1 :]
         return any(self._is_open(it) and not self._history.is_abandoned(it) for it in shared)
 
-    def take(self, cancellable: bool | None, within: str | None, is_stopping: bool, has_place: bool) -> str:
+    def take(
+        self, cancellable: bool | None, within: str | None, is_stopping: bool, place: Place | None
+    ) -> str:
         """Queues the next one, and gives its ID."""
         fields: Content = {"step": self._step, "run": self.run}
         fields["patches"] = self._recorder.unrecorded_patches()
@@ -70,8 +72,10 @@ class Claims:
             fields["cancellable"] = bool(cancellable)
         if within:
             fields |= {"in_step": True, "within": within}
-        if has_place:
+        if place == "given":
             fields |= self._place()
+        elif place and self._recorder.dispatch:
+            fields["loan"] = self._recorder.dispatch.number
         if is_stopping:
             fields["stopping"] = True
         if self._attempts or self.has_undo:
@@ -84,7 +88,7 @@ class Claims:
         if not dispatch or dispatch.number is None or dispatch.is_placed:
             return True
         self._recorder.put(id := f"{PLACED_PREFIX}{dispatch.number}", {"run": self.run} | self._place())
-        self._recorder.tie_to_place(id)
+        self._recorder.tie_to_place(id, "given")
         return False
 
     def _place(self) -> Content:

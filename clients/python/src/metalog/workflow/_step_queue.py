@@ -58,6 +58,8 @@ class StepQueue:
                 uncalled.append(it)
                 if it.failure:
                     failed.append(it)
+        if dispatch and dispatch.loans and len(uncalled) > 1:
+            dispatch.loans.give_up_if_shared([it.limit for it in uncalled])
         self.fails_at = math.inf
         if failed:
             self._raise_unless_delayed(failed)

@@ -1,0 +1,49 @@
+# A limit that isn't reached lends its places
+
+## The problem
+A step with a `limit` suspended its run, and the dispatcher called the workflow again with a place. That run ended after the step, so that the place came back.
+Five such steps took six calls and six replays, and 3.4 to 3.8 times the function's CPU, though the limit was never near (measured). The target was 1.3 times.
+
+## The options
+Only the last was built, so the rest is reasoning.
+
+| option | verdict |
+| --- | --- |
+| The run asks in the log, and waits for a record that grants the place. | It is exact, and serves keys. But a step would take three appends and two reads in place of two appends. |
+| The run asks over its HTTP call, or asks an engine. | Gateways pass no interim answers, and engines reach each other only through the log. |
+| A run keeps the place that it was given for its later steps. | Each workflow still suspends once, and most have only one limited step. |
+| Calls get places in advance, and a takeover revokes those in each history. | Every running workflow would need an append after a crash, and every ended one an entry in the saved table, for a step that it has dropped. The search has had fifteen faults already. |
+| **Calls get places in advance, and nothing ever takes one back.** | Chosen. What is in doubt stays taken for a timeout, so loans get at most half of a limit. |
+
+The last needs no search, no revocation and no record in a history. Its price is that a limit which was mostly idle may have only half of its places for about a timeout after a fault.
+Loans also leave a quarter of the places unwanted, so only a rise in demand by that much can be held up by them.
+
+## The rules
+- A report names the limits that its run's steps wanted. For ten seconds, that function's calls then get one place of each, if it can be spared. A handler that names none gets none.
+- A run uses the place for one step after another, for five seconds. Parallel steps give it up and ask, since it would make them take turns.
+- A loan comes back only with a report that says `repaid`. Otherwise it stays taken for the timeout and those five seconds.
+- Before it lends, a dispatcher states in a held tag how many places it may lend. The others leave so many alone once it is gone.
+- Under a rate, loans take their starts from a stock of half a batch, and a report gives the unused ones back. So a rate below 20 a second lends nothing. Its further calls cost little.
+- Nothing says which key a run will need, so `customer/KEY` still suspends.
+
+## Where this meets other features
+| feature | what happens |
+| --- | --- |
+| a dead engine | The tag's entry counts until it expires, at most ten seconds more than a timeout after the crash. No gate gives a place until the tag has been read. |
+| a stopped engine | Its last entry has only the loans that are open. Their workflows aren't held up. |
+| a frozen engine | It lends only while the others can't have dropped it. They count its entry while it is away, and its bids once it is back. |
+| takeovers | A loan belongs to its call, and stays with its dispatcher when the partition moves. |
+| revocations | They concern only the places that a suspension has asked for. A claim under a loan has `loan` and no `place`, so a search takes it for an ordinary step's. |
+| late attempts | A claim under a loan always has a condition. A suspension after `lent_at` ends the loan, since a report may have repaid it. So does an input or a checkpoint after it that the run hasn't written. An entry that lands late has a lower serial, and counts for nothing. |
+| a proxy that repeats a call | The first copy to claim has the loans. The other goes on as a twin without any, and repays nothing. |
+| a gateway's error, or a killed function | The loan is written off, and the workflow is retried as if it had no limit. That function gets no loans until a run has named the limit again, so an outage costs only those that were open. |
+| trims, holds and erasures | No history is needed. The tag is held for as long as an entry counts. |
+| restores | The entries of the last moments may be lost, as are claims. |
+| quotas | A run appends nothing more. If the entry can't be appended, nothing is lent. |
+| upgrades | Loans need cluster version 3, since a dispatcher of 0.5.0 wouldn't read the tag. A handler of 0.5.0 that gets one behind a shared URL ignores it, and it is written off. |
+| errands | They get none. |
+| a changed limit | Open loans go on for up to five seconds. |
+
+## Checks
+`RandomLoans` keeps a limit a third full, and floods it whenever it freezes, restarts or stops a dispatcher. Its third kind adds gateways, dropped steps, forced ends and erasures. No step was over the limit in 180 seeds of each kind (simulated).
+Four planted faults were each found by it or by the stories: ignoring a lost dispatcher's entry, not holding the tag, freeing a loan that wasn't repaid, and leaving out the five seconds.

@@ -1,0 +1,123 @@
+// A limit that is far from full costs no further call, and still holds.
+#include "dispatcher/stories.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::IsEmpty;
+
+class Loans : public Undispatched {
+ protected:
+  void begin(const dispatcher::Limit& limit) {
+    options.functions[0] = {.prefix = "ship/", .concurrency = 64, .timeout = 20s};
+    limits = {limit};
+    borrows = may_drop_callers = true;
+    on_step = [this](const std::string& id) {
+      std::erase_if(running, [&](Time end) { return end <= now(); });
+      running.insert(now() + plan_of(id).step);
+      most_running = std::max(most_running, running.size());
+      began.push_back(now());
+    };
+    boot_all();
+    await_seats();
+    trickle("ship/warm", 40);
+  }
+  // Returns how many calls they took.
+  size_t trickle(const std::string& stem, size_t count, const std::string& limit = "dhl") {
+    size_t sum = 0;
+    for (size_t i = 0; i < count; ++i) {
+      start(text(stem, i), {.limit = limit, .step = 1ms});
+      EXPECT_TRUE(await_end(text(stem, i)));
+      cluster.run_for(20ms);
+      sum += calls[text(stem, i)].size();
+    }
+    return sum;
+  }
+  // Returns how many of their steps have begun under a loan.
+  size_t lend_long(const Plan& plan) {
+    const size_t before = began.size();
+    start_many("ship/long", 2, plan);
+    cluster.run_for(plan.work + 50ms);
+    return began.size() - before;
+  }
+  // Returns the most steps that have run at once meanwhile.
+  size_t flood(const std::string& stem, Duration length) {
+    start_many(stem, 60, {.limit = "dhl", .step = 2s});
+    most_running = 0;
+    cluster.run_for(length);
+    return most_running;
+  }
+
+  std::multiset<Time> running;  // Their ends.
+  size_t most_running = 0;
+  std::vector<Time> began;
+};
+
+TEST_F(Loans, SaveTheSuspensionAndLeaveNoHold) {
+  begin({"ship/", "dhl", 16});
+  EXPECT_EQ(trickle("ship/", 20), 20);
+  cluster.run_for(1min);
+  const auto held =
+      await<client::HeldPage>([](WireLog& log, auto done) { log.held({"$workflows/loans"}, done); });
+  EXPECT_THAT(held->tags, IsEmpty());
+}
+
+TEST_F(Loans, AreNotMadeForKeysOrToHandlersThatNameNoLimit) {
+  begin({"ship/", "dhl", 16});
+  EXPECT_EQ(trickle("ship/key", 10, "dhl/york"), 20);
+  borrows = false;
+  trickle("ship/old", 10);
+  const double loans = total("dispatcher_loans_total");
+  EXPECT_EQ(trickle("ship/", 10), 20);
+  EXPECT_EQ(total("dispatcher_loans_total"), loans);
+}
+
+TEST_F(Loans, GiveWayToAFlood) {
+  begin({"ship/", "dhl", 16});
+  EXPECT_EQ(flood("ship/", 5s), 16);
+}
+
+TEST_F(Loans, OfLostDispatchersStayTakenThroughATrimAndLeaveHalfOfTheLimit) {
+  begin({"ship/", "dhl", 16});
+  // A trim of a recent suspension would keep the whole limit shut.
+  for (const Time end = now() + 25s; now() < end; cluster.run_for(500ms))
+    trickle(text("ship/", ended.size(), '/'), 2);
+  ASSERT_EQ(lend_long({.limit = "dhl", .step = 19s, .drops = true}), 2);
+  const size_t earlier = ended.size();
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  trim_all();
+  dispatchers[0].boot();
+  EXPECT_THAT(flood("ship/flood", 12s), testing::AllOf(testing::Ge(8), testing::Le(16)));
+  ASSERT_TRUE(await_ends(earlier + 60, 1min));
+  cluster.run_for(20s);
+  EXPECT_EQ(flood("ship/later", 5s), 16);
+}
+
+TEST_F(Loans, OfAStoppedDispatcherStayTakenOnlyIfTheyAreOpen) {
+  begin({"ship/", "dhl", 16});
+  ASSERT_EQ(lend_long({.limit = "dhl", .step = 19s}), 2);
+  for (DispatcherProcess& process : dispatchers) process.stop();
+  cluster.run_for(1s);
+  boot_all();
+  EXPECT_EQ(flood("ship/", 6s), 16);
+}
+
+// The step begins late, and so ends after its call's timeout.
+TEST_F(Loans, CountForAWholeTimeoutAfterTheirLastStepHasBegun) {
+  begin({"ship/", "dhl", 16});
+  ASSERT_EQ(lend_long({.work = 4s, .limit = "dhl", .step = 19s}), 2);
+  cluster.run_for(14s);
+  EXPECT_EQ(flood("ship/", 6s), 16);
+}
+
+TEST_F(Loans, SaveTheSuspensionUnderARateAndKeepToIt) {
+  begin({"ship/", "dhl", 0, 200});
+  EXPECT_LE(trickle("ship/", 40), 44);
+  start_many("ship/flood", 1000, {.limit = "dhl", .step = 1ms});
+  ASSERT_TRUE(await_ends(1080, 20s));
+  for (auto first = began.begin(); first != began.end(); ++first)
+    ASSERT_LE(std::ranges::lower_bound(began, *first + 1s) - first, 200 + 2 * 20);
+}
+
+}  // namespace
+}  // namespace metalog::sim
