@@ -54,7 +54,14 @@ std::shared_ptr<const BulkReader::Request> BulkReader::start(std::span<const Loc
   return request;
 }
 
-bool BulkReader::poll() {
+std::shared_ptr<BulkReader::Intent> BulkReader::new_intent() {
+  std::erase_if(intents_, [](const auto& intent) { return intent.expired(); });
+  auto intent = std::make_shared<Intent>();
+  intents_.push_back(intent);
+  return intent;
+}
+
+bool BulkReader::poll(Time now) {
   if (has_job_ || awaited_loads_ == log_.loads_finished()) return false;
   Requests live;
   std::erase_if(requests_, [&](const std::weak_ptr<Request>& tracked) {
@@ -77,19 +84,26 @@ bool BulkReader::poll() {
     }
     is_idle = take_loaded();
   }
-  if (std::ranges::all_of(live, awaits_job)) start_job(live);
+  const bool is_held_up = std::ranges::all_of(live, awaits_job) && !start_job(live, now);
   awaited_loads_ = is_idle ? std::nullopt : std::optional(log_.loads_finished());
-  return (is_idle && !has_job_) || std::ranges::any_of(live, &Request::done);
+  return (is_idle && !has_job_ && !is_held_up) || std::ranges::any_of(live, &Request::done);
 }
 
-void BulkReader::start_job(const Requests& requests) {
+bool BulkReader::start_job(const Requests& requests, Time now) {
+  uint64_t horizon = UINT64_MAX;
+  for (const auto& tracked : intents_) {
+    if (const auto intent = tracked.lock(); intent && now < intent->until)
+      horizon = std::min(horizon, intent->position);
+  }
+  const std::vector<Log::Copy*> copies = take_lowest(requests, true, horizon);
   std::vector<std::shared_ptr<Request::Content>> in_use;
   for (const auto& request : requests) in_use.push_back(request->content_);
-  has_job_ = log_.start_copying(take_lowest(requests, true), [this, in_use] { has_job_ = false; });
+  has_job_ = log_.start_copying(copies, [this, in_use] { has_job_ = false; });
+  return !copies.empty();
 }
 
 // The lowest positions go first, so a request that comes late catches up, and then shares the others' blocks.
-std::vector<Log::Copy*> BulkReader::take_lowest(const Requests& requests, bool is_for_job) {
+std::vector<Log::Copy*> BulkReader::take_lowest(const Requests& requests, bool is_for_job, uint64_t horizon) {
   const auto next = is_for_job ? &Request::offered_ : &Request::started_;
   const auto next_position = [&](Request& request) {
     const std::vector<Log::Copy>& copies = request.content_->copies;
@@ -103,7 +117,7 @@ std::vector<Log::Copy*> BulkReader::take_lowest(const Requests& requests, bool i
   std::vector<Log::Copy*> taken;
   for (uint64_t size_bytes = 0, last_position = 0; size_bytes < (is_for_job ? kJobBytes : kWaveBytes);) {
     const auto lowest = std::ranges::min_element(positions);
-    if (lowest == positions.end() || *lowest == UINT64_MAX) break;
+    if (lowest == positions.end() || *lowest >= horizon) break;
     Request& request = *requests[lowest - positions.begin()];
     const Location location = taken.emplace_back(&request.content_->copies[(request.*next)++])->location;
     *lowest = next_position(request);

@@ -40,20 +40,33 @@ class BulkReader {
     size_t taken_ = 0;    // and so many have ended.
   };
 
+  // Someone will soon ask for entries from this position on. So no request is served past it for now.
+  struct Intent {
+    uint64_t position = 0;
+    Time until{};
+  };
+
   explicit BulkReader(Log& log) : log_(log) {}
 
+  std::shared_ptr<Intent> new_intent();
+
   std::shared_ptr<const Request> start(std::span<const Location> locations);
-  // True if it needs another turn at once, or has finished a request. Otherwise it waits for the disk.
-  bool poll();
+  // True if it needs another turn at once, or has finished a request. Otherwise it waits for the disk, or
+  // for an intent.
+  bool poll(Time now);
 
  private:
   using Requests = std::vector<std::shared_ptr<Request>>;
 
-  static std::vector<Log::Copy*> take_lowest(const Requests& requests, bool is_for_job);
-  void start_job(const Requests& requests);
+  // For a job, it takes those below `horizon`. Otherwise it takes what jobs have left.
+  static std::vector<Log::Copy*> take_lowest(const Requests& requests, bool is_for_job,
+                                             uint64_t horizon = UINT64_MAX);
+  // False if an intent holds all the requests up.
+  bool start_job(const Requests& requests, Time now);
 
   Log& log_;
   std::vector<std::weak_ptr<Request>> requests_;
+  std::vector<std::weak_ptr<const Intent>> intents_;
   bool has_job_ = false;
   std::optional<uint64_t> awaited_loads_;
 };

@@ -218,6 +218,7 @@ void ForwardCopier::scrub() {
 void ForwardCopier::begin_pass(Kind kind, Pass::Goal goal) {
   CHECK(!pass_ && !next_file_);
   kind_ = kind;
+  goal.may_spill = may_spill_;
   length_ = replica_log_.settled().length;
   if (kind == Kind::kRewrite) next_file_ = holds_.next_file();
   if (kind != Kind::kForward) ++context_.moving_passes;
@@ -229,6 +230,7 @@ void ForwardCopier::end_pass() {
     case Kind::kForward: {
       holds_.end_copying_forward(pass_->goal().before, length_);
       starved_ = false;
+      may_spill_ = true;
       if (file().damaged()) move_at_ = {};  // What a rewrite couldn't borrow may have been dropped now.
       shift_until_ = file().end();
       // A disk that goes in small steps needs many passes to keep up with the log.
@@ -276,6 +278,7 @@ void ForwardCopier::give_up(const Failure& failure) {
 void ForwardCopier::abandon_pass(Duration rest) {
   const Time now = context_.env.now;
   context_.wake_at(forward_at_ = now + kRetryDelay);
+  may_spill_ &= !pass_->has_failed_to_spill();
   if (kind_ != Kind::kForward)
     move_at_ = forward_at_ + rest + kRestsPerAbandonedPass * (now - pass_->began_at());
   drop_pass();

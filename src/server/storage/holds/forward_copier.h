@@ -63,11 +63,12 @@ class ForwardCopier {
   ReplicaLog& replica_log_;
   Holds& holds_;
   const std::vector<TruncationPoint>& truncation_points_;
-  SeqNum settled_trim_;   // The newest trim point that no unsettled hold reaches below.
-  bool starved_ = false;  // The last forward pass found no room.
-  Time forward_at_{};     // No forward pass begins before this,
-  Time move_at_{};        // and no other before this.
-  Offset counted_at_;     // The log's settled length when the last finished move began.
+  SeqNum settled_trim_;    // The newest trim point that no unsettled hold reaches below.
+  bool starved_ = false;   // The last forward pass found no room.
+  bool may_spill_ = true;  // After a scratch file has failed, one forward pass does without.
+  Time forward_at_{};      // No forward pass begins before this,
+  Time move_at_{};         // and no other before this.
+  Offset counted_at_;      // The log's settled length when the last finished move began.
   // Shifts end once the file's front has got here, so that they don't chase their own copies.
   uint64_t shift_until_ = UINT64_MAX;
   // While the file is stale: it has no erased data from this block on.

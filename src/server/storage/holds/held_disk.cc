@@ -250,6 +250,8 @@ void HeldDisk::describe(Health& health) const {
   health.gauge("storage_held_file_bytes", "Size of the files with those, and with released ones.",
                used_bytes());
   health.counter("storage_held_written_bytes_total", "Bytes written to those files.", written_bytes_);
+  health.counter("storage_held_spilled_bytes_total",
+                 "Bytes that were sorted in scratch files on their way there.", spilled_bytes_);
 }
 
 }  // namespace metalog::storage

@@ -68,10 +68,12 @@ class HeldDisk {
   void remove_unused(std::span<const uint64_t> checkpointed);
   // Every file that it has now stays stale until it has been removed, or has lost all that it had.
   void mark_all_stale();
+  void mark_stale(uint64_t number) { stale_.insert(number); }
   void mark_fresh(uint64_t number) { stale_.erase(number); }
   bool is_stale(uint64_t number) const { return stale_.contains(number); }
   bool has_stale() const { return !stale_.empty(); }
 
+  void count_spilled(uint64_t size_bytes) { spilled_bytes_ += size_bytes; }
   uint64_t live_bytes() const;
   // As of a moment ago. Very large until something is held.
   uint64_t free_bytes() const { return free_bytes_; }
@@ -121,6 +123,7 @@ class HeldDisk {
   uint64_t cached_bytes_ = 0;
   Time measure_at_{};
   uint64_t written_bytes_ = 0;
+  uint64_t spilled_bytes_ = 0;
 };
 
 }  // namespace metalog::storage

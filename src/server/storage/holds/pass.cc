@@ -9,15 +9,6 @@ namespace {
 constexpr size_t kWindowTags = 32;
 constexpr size_t kPagePostings = 256;
 constexpr size_t kPageBytes = 256 * kKiB;
-// The more tags are sorted by their place in the log, the more of their records share a read.
-// Each gathering may read the whole stretch again, so a longer log gets more memory. One turn sorts a
-// shard's.
-size_t most_gathered_bytes(const Log& log, size_t shards) {
-  return std::min(std::clamp<uint64_t>(log.stored_bytes() / 16, 32 * kMiB, 256 * kMiB) / shards, 64 * kMiB);
-}
-size_t most_parked_bytes(const Log& log, size_t shards) {
-  return std::max<size_t>(most_gathered_bytes(log, shards) / 2, 4 * kMiB);
-}
 // Appends and fetches wait while a turn copies.
 constexpr size_t kLoopTurnBytes = 128 * kKiB;
 constexpr size_t kCostOfAListedTagBytes = 64;
@@ -25,6 +16,17 @@ constexpr size_t kCostOfAStoredTagBytes = 256;
 constexpr Duration kRetryDelay = 200ms;
 // Each write is synced, which costs as much as the bytes of a large one.
 constexpr size_t kLeastWriteBytes = 512 * kKiB;
+
+template <class T>
+void append_bytes(std::string& note, std::span<const T> items) {
+  static_assert(std::is_trivially_copyable_v<T>);
+  note.append(reinterpret_cast<const char*>(items.data()), items.size_bytes());
+}
+
+template <class T>
+void take_bytes(Bytes& note, std::span<T> items) {
+  note.remove_prefix(note.copy(reinterpret_cast<char*>(items.data()), items.size_bytes()));
+}
 
 }  // namespace
 
@@ -57,7 +59,7 @@ Result<Pass::Stage> Pass::poll(uint64_t spare_bytes) {
   if (was_congested && !output_.congested()) context_.wake_at(context_.env.now);
   if (adds_more || !output_.flushed()) return stage_;
   if (stage_ == Stage::kAbandoning) return stage_ = Stage::kAbandoned;
-  CHECK(!has_more_tags() && window_.empty() && parked_.empty() && gathered_.empty());
+  CHECK(!has_more_tags() && window_.empty() && !gathering_ && unfinished_.empty());
   output_.set_live_bytes(live_bytes_);
   output_.set_tags(stored_tags_);
   return stage_ = Stage::kDone;
@@ -74,50 +76,48 @@ void Pass::on_copy(const PulledCopy& copy) {
 }
 
 void Pass::copy() {
-  // A damaged batch is repaired without a load, so that is waited for by the clock.
-  if (is_gathering() || output_.congested() ||
-      (awaited_loads_ == context_.loads_finished() && !context_.due(look_at_))) {
-    return;
+  if (const Lookup lookup = gathering_ ? gathering_->poll() : Lookup::kReady; lookup != Lookup::kReady) {
+    has_failed_to_spill_ = lookup == Lookup::kDamaged;
+    if (has_failed_to_spill_) stage_ = Stage::kAbandoning;
+    awaited_loads_.reset();
+    return context_.wake_at(context_.env.now + kRetryDelay);
   }
+  if (gathering_ && gathering_->is_done()) gathering_.reset();
+  // A damaged batch is repaired without a load, so that is waited for by the clock.
+  if (output_.congested() || (awaited_loads_ == context_.loads_finished() && !context_.due(look_at_))) return;
   turn_bytes_ = 0;
-  bool goes_on = true;
   context_.index.expect_key_order(true);
-  while (goes_on && !turn_is_over() && fill_window()) goes_on = advance_window();
+  const bool goes_on = gathering_ && gathering_->is_sealed() ? copy_gathered() : look_at_tags();
   context_.index.expect_key_order(false);
   // The next pass may go by a later trim, which the peers have followed already.
   if (borrower_.has_timed_out()) stage_ = Stage::kAbandoning;
-  if (window_.empty() && gathered_.empty()) {
-    const bool was_gathering = std::exchange(records_, nullptr) != nullptr;
-    if (!parked_.empty() &&
-        (was_gathering || !has_more_tags() || parked_bytes_ >= most_parked_bytes(context_.log, loop_shards_)))
-      begin_gathering();
-    if (!records_ && !has_more_tags()) stage_ = Stage::kFlushing;
-  }
-  goes_on = (goes_on && !awaits_list_) || turn_is_over();
   awaited_loads_ = goes_on ? std::nullopt : std::optional(context_.loads_finished());
   context_.wake_at(look_at_ = context_.env.now + (goes_on ? 0ms : kRetryDelay));
 }
 
 bool Pass::turn_is_over() const { return turn_bytes_ * loop_shards_ >= kLoopTurnBytes; }
 
-bool Pass::is_gathering() {
-  if (!records_ || records_->done()) return false;
-  if (context_.bulk_reader.poll()) context_.wake_at(context_.env.now);
-  return !records_->done();
+// False if it waits for a load.
+bool Pass::look_at_tags() {
+  bool goes_on = true;
+  while (goes_on && !turn_is_over() && fill_window()) goes_on = advance_window();
+  const bool has_seen_all = window_.empty() && !has_more_tags();
+  if (gathering_ && (has_seen_all || gathering_->is_full())) {
+    gathering_->seal();
+    return true;
+  }
+  if (has_seen_all) stage_ = Stage::kFlushing;
+  return (goes_on && !awaits_list_) || turn_is_over();
 }
 
 // False if it stays empty.
 bool Pass::fill_window() {
-  for (; window_.size() < kWindowTags && !gathered_.empty(); gathered_.pop_front()) {
-    window_.push_back(std::move(gathered_.front()));
-  }
-  if (records_ || parked_bytes_ >= most_parked_bytes(context_.log, loop_shards_)) return !window_.empty();
   // The tags in the window may still need the page that listed them.
   const size_t earlier = window_.size();
   while (window_.size() < kWindowTags && !turn_is_over() &&
          (window_.empty() ? list() : next_listed_ < listed_.tags.size())) {
     turn_bytes_ += kCostOfAListedTagBytes;
-    Work work{listed_.tags[next_listed_++]};
+    Work work{listed_.tags[next_listed_++], {}};
     if (plan(work) != Lookup::kReady || work.is_stored || work.next->state() != HoldState::kUnheld)
       window_.push_back(std::make_unique<Work>(std::move(work)));
   }
@@ -142,34 +142,9 @@ bool Pass::list() {
 // False if no tag has left it.
 bool Pass::advance_window() {
   for (std::unique_ptr<Work>& work : window_) {
-    if (advance(*work) == Lookup::kReady) {
-      work.reset();
-    } else if (work->needs_gathering()) {
-      parked_bytes_ += work->memory_bytes();
-      const uint64_t position = std::exchange(work->gather_at, UINT64_MAX);
-      parked_.emplace_back(position, std::move(work));
-    }
+    if (advance(*work) == Lookup::kReady) work.reset();
   }
   return std::erase(window_, nullptr) > 0;
-}
-
-// Tags that began at about one time have their records in one stretch of the log.
-void Pass::begin_gathering() {
-  CHECK(!records_ && gathered_.empty() && !is_moving());
-  const size_t most_bytes = most_gathered_bytes(context_.log, loop_shards_);
-  std::ranges::stable_sort(parked_, std::greater(), [](const auto& parked) { return parked.first; });
-  std::vector<Location> locations;
-  for (size_t size_bytes = 0; !parked_.empty() && size_bytes < most_bytes; parked_.pop_back()) {
-    Work& work = *gathered_.emplace_back(std::move(parked_.back().second));
-    parked_bytes_ -= work.memory_bytes();
-    work.first_gathered = locations.size();
-    for (const Posting& posting : work.page) {
-      if (!must_gather(work, posting)) continue;
-      locations.push_back(posting.location);
-      size_bytes += posting.location.size_bytes;
-    }
-  }
-  records_ = context_.bulk_reader.start(locations);
 }
 
 Lookup Pass::advance(Work& work) {
@@ -178,14 +153,76 @@ Lookup Pass::advance(Work& work) {
   const bool stays = work.next->state() != HoldState::kUnheld;
   while (stays && work.cursor < goal_.before) {
     if (turn_is_over()) return Lookup::kWait;
-    if (const Lookup lookup = copy_page(work); lookup != Lookup::kReady) return lookup;
+    Lookup lookup = work.page.empty() ? find_page(work) : Lookup::kReady;
+    if (lookup != Lookup::kReady) return lookup;
+    const bool parks = work.is_parked || std::ranges::any_of(work.page, [&](const Posting& posting) {
+                         return must_gather(work, posting);
+                       });
+    lookup = parks ? park(work) : copy_page(work, {});
+    if (lookup != Lookup::kReady) return lookup;
   }
+  return work.is_parked ? Lookup::kReady : finish(work);
+}
+
+Lookup Pass::park(Work& work) {
+  CHECK(!is_moving());
+  if (!gathering_) gathering_.emplace(context_, loop_shards_, goal_.may_spill);
+  if (gathering_->is_full()) return Lookup::kWait;
+  note_.clear();
+  append_bytes<TagKey>(note_, {&work.tag, 1});
+  append_bytes<Progress>(note_, {static_cast<const Progress*>(&work), 1});
+  append_bytes<Posting>(note_, work.page);
+  locations_.clear();
+  for (const Posting& posting : work.page) {
+    if (must_gather(work, posting)) locations_.push_back(posting.location);
+  }
+  gathering_->add(note_, locations_);
+  turn_bytes_ += note_.size() / 2;
+  work.is_parked = true;
+  work.cursor = work.is_last_page ? goal_.before : work.page.back().seq + 1;
+  work.page.clear();
+  return Lookup::kReady;
+}
+
+// False if it waits for a load.
+bool Pass::copy_gathered() {
+  for (; gathering_->has_front() && !turn_is_over(); gathering_->pop()) {
+    const auto [note, entries] = gathering_->front();
+    const bool is_new = !std::exchange(has_resumed_, true);
+    if (is_new) resume(note);
+    if ((is_new || !resumed_.page.empty()) && copy_page(resumed_, entries) != Lookup::kReady) return false;
+    if (resumed_.cursor < goal_.before) {
+      unfinished_.emplace(resumed_.tag, resumed_);
+    } else if (finish(resumed_) != Lookup::kReady) {
+      return false;
+    }
+    has_resumed_ = false;
+  }
+  return true;
+}
+
+void Pass::resume(Bytes note) {
+  take_bytes<TagKey>(note, {&resumed_.tag, 1});
+  take_bytes<Progress>(note, {static_cast<Progress*>(&resumed_), 1});
+  resumed_.page.resize(note.size() / sizeof(Posting));
+  take_bytes<Posting>(note, resumed_.page);
+  resumed_.loaded = 0;
+  resumed_.name.clear();
+  if (auto earlier = unfinished_.extract(resumed_.tag)) {
+    CHECK(earlier.mapped().cursor == resumed_.cursor);
+    resumed_.next = earlier.mapped().next;
+    resumed_.changed = earlier.mapped().changed;
+    resumed_.name = std::move(earlier.mapped().name);
+  }
+}
+
+Lookup Pass::finish(Work& work) {
   if (const Lookup lookup = work.changed ? store_hold(work) : Lookup::kReady; lookup != Lookup::kReady)
     return lookup;
   borrower_.forget(work.tag);
   stored_tags_.push_back(HeldFile::hash_of(work.tag));
   turn_bytes_ += kCostOfAStoredTagBytes;
-  if (!stays) return Lookup::kReady;
+  if (work.next->state() == HoldState::kUnheld) return Lookup::kReady;
   note_staying(work.chunk);
   unchanged_tags_ += work.changed ? 0 : 1;
   live_bytes_ += work.next->bytes + work.chunk.size_bytes;
@@ -325,15 +362,11 @@ Lookup Pass::find_page(Work& work) {
     const Location location = page[count].location;
     if (!must_read(work, page[count])) continue;
     size_bytes += location.size_bytes;
-    if (Bytes bytes; is_copy(location)) {
-      history_.read(work.tag, page[count], bytes);
-    } else {
-      work.gather_at = std::min(work.gather_at, location.position);
-    }
+    if (Bytes bytes; is_copy(location)) history_.read(work.tag, page[count], bytes);
   }
   work.is_last_page &= count == page.size();
   page.resize(count);
-  return work.needs_gathering() ? Lookup::kWait : lookup;
+  return lookup;
 }
 
 Lookup Pass::read(const Work& work, const Posting& posting, Bytes& entry) {
@@ -345,9 +378,9 @@ Lookup Pass::read(const Work& work, const Posting& posting, Bytes& entry) {
   return Lookup::kReady;
 }
 
-Lookup Pass::copy_page(Work& work) {
+Lookup Pass::copy_page(Work& work, std::span<const Bytes> gathered) {
   const std::vector<Posting>& page = work.page;
-  Lookup lookup = page.empty() ? find_page(work) : Lookup::kReady;
+  Lookup lookup = Lookup::kReady;
   // This is called after every load of the loop, so it asks only for the first copy that was missing.
   for (Bytes bytes; lookup == Lookup::kReady && work.loaded < page.size();) {
     if (is_copy(page[work.loaded].location)) lookup = read(work, page[work.loaded], bytes);
@@ -355,8 +388,8 @@ Lookup Pass::copy_page(Work& work) {
   }
   if (lookup != Lookup::kReady) return lookup;
   entries_.clear();
-  for (size_t gathered = work.first_gathered; const Posting& posting : page) {
-    Bytes& entry = entries_.emplace_back(must_gather(work, posting) ? records_->entry(gathered++) : Bytes());
+  for (auto next = gathered.begin(); const Posting& posting : page) {
+    Bytes& entry = entries_.emplace_back(must_gather(work, posting) ? *next++ : Bytes());
     if (entry.empty()) lookup = std::max(lookup, read(work, posting, entry));
   }
   if (lookup != Lookup::kReady) return lookup;

@@ -1,9 +1,8 @@
 // One walk over a replica's held tags, which leaves a held file with all that they keep below one point.
 #pragma once
 
-#include <deque>
-
 #include "server/storage/holds/borrower.h"
+#include "server/storage/holds/gathering.h"
 #include "server/storage/reads/tag_history.h"
 
 namespace metalog::storage {
@@ -18,13 +17,14 @@ class Pass {
     // Whether the log has all that was ordered before the trim that the file goes by. If not, a move keeps
     // each hold as it is stored.
     bool may_judge = true;
+    bool may_spill = true;  // As in Gathering.
   };
 
   enum class Stage : uint8_t {
     kCopying,
     kFlushing,
     kDone,
-    kAbandoning,  // It lacks a record, and only finishes its writes.
+    kAbandoning,  // It lacks a record, or its scratch file has failed. It only finishes its writes.
     kAbandoned,
   };
 
@@ -37,13 +37,25 @@ class Pass {
   // Call it in every turn until it fails, or is done or abandoned. Its writes leave `spare_bytes` free.
   Result<Stage> poll(uint64_t spare_bytes);
 
+  bool has_failed_to_spill() const { return has_failed_to_spill_; }
   // These are known once it is done.
   uint64_t unchanged_tags() const { return unchanged_tags_; }
   // After a move, no chunk that is still needed lies below this, and one begins here or the file ends.
   uint64_t first_live_position() const { return first_live_position_; }
 
  private:
-  struct Work : ListedTag {
+  // All that a tag needs after it has been looked at. Its bytes wait in the gathering.
+  struct Progress {
+    std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
+    Location chunk;                  // Where it says what it does now.
+    SeqNum cursor;                   // Records from here on have yet to be counted,
+    SeqNum copy_from;                // and from here on the file lacks them.
+    SeqNum digests_before;           // The records below this may have outlived their trim.
+    bool changed = false;
+    bool is_last_page = false;
+  };
+
+  struct Work : ListedTag, Progress {
     // A record below the floor stays only for its ID. So does one that an unfinished pass has cut down to
     // that.
     bool keeps_data(const Posting& posting) const {
@@ -51,22 +63,10 @@ class Pass {
              !HeldFile::has_only_id(posting.location);
     }
 
-    // The page has records that the log must give, and that haven't been asked for.
-    bool needs_gathering() const { return gather_at != UINT64_MAX; }
-    size_t memory_bytes() const { return sizeof(Work) + page.size() * sizeof(Posting); }
-
-    std::optional<StoredHold> next;  // What the file will say, once the tag has been looked at.
-    Location chunk;                  // Where it says what it does now.
-    bool changed = false;
-    SeqNum cursor;              // Records from here on have yet to be counted,
-    SeqNum copy_from;           // and from here on the file lacks them.
-    SeqNum digests_before;      // The records below this may have outlived their trim.
-    std::vector<Posting> page;  // The next ones.
+    std::vector<Posting> page;  // From the cursor on.
     size_t loaded = 0;          // So many of them have been in memory.
-    bool is_last_page = false;
-    uint64_t gather_at = UINT64_MAX;  // The first one's position.
-    size_t first_gathered = 0;        // Its place among the records that were asked for.
-    std::string name;                 // Once a record has shown it.
+    bool is_parked = false;     // One of its pages has gone into a gathering, so all later ones follow it.
+    std::string name;           // Once a record has shown it.
   };
 
   bool is_moving() const { return goal_.move_below > 0; }
@@ -94,18 +94,21 @@ class Pass {
   bool is_urgent() const;
   void copy();
   bool turn_is_over() const;
-  bool is_gathering();
+  bool look_at_tags();
   bool fill_window();
   bool list();
-  void begin_gathering();
   bool advance_window();
   Lookup advance(Work& work);
+  Lookup park(Work& work);
+  bool copy_gathered();
+  void resume(Bytes note);
+  Lookup finish(Work& work);
   Lookup plan(Work& work);
   Lookup judge(Work& work, const StoredHold& stored, const Hold& hold, StoredHold& next);
   Lookup find_outlived(const Work& work, const StoredHold& stored, const Hold& hold, SeqNum& newest);
   bool guards_marker(const Hold& hold) const;
   Lookup find_page(Work& work);
-  Lookup copy_page(Work& work);
+  Lookup copy_page(Work& work, std::span<const Bytes> gathered);
   Lookup read(const Work& work, const Posting& posting, Bytes& entry);
   Lookup store_hold(Work& work);
 
@@ -121,16 +124,17 @@ class Pass {
   Borrower borrower_;
   Stage stage_ = Stage::kCopying;
 
-  // A tag goes from `listed_` to `window_`. For each page of the log's records it then goes through
-  // `parked_` and `gathered_` back to `window_`.
+  // A tag goes from `listed_` to `window_`. If the log must give some of its records, its pages then go
+  // through `gathering_` to `resumed_`.
   ListedTags listed_;
   size_t next_listed_ = 0;
   bool awaits_list_ = false;
   std::vector<std::unique_ptr<Work>> window_;
-  std::vector<std::pair<uint64_t, std::unique_ptr<Work>>> parked_;  // With their places in the log.
-  size_t parked_bytes_ = 0;
-  std::deque<std::unique_ptr<Work>> gathered_;
-  std::shared_ptr<const BulkReader::Request> records_;  // Theirs. No listed tag begins while there are any.
+  std::optional<Gathering> gathering_;  // No tag is looked at while it is sealed.
+  Work resumed_;
+  bool has_resumed_ = false;           // That is the gathering's front.
+  std::map<TagKey, Work> unfinished_;  // As their last page from a gathering has left them.
+  bool has_failed_to_spill_ = false;
   std::optional<uint64_t> awaited_loads_;
   Time look_at_{};  // It tries again then, though no load has finished.
   size_t turn_bytes_ = 0;
@@ -142,6 +146,8 @@ class Pass {
   std::vector<Posting> found_;
   std::vector<Bytes> entries_;
   Buffer entry_;
+  std::string note_;
+  std::vector<Location> locations_;
 };
 
 }  // namespace metalog::storage

@@ -23,6 +23,7 @@ class PassPlan {
   // A pass that copies less than this never waits for the plan.
   explicit PassPlan(uint64_t cheap_bytes) : cheap_bytes_(cheap_bytes) {}
 
+  uint64_t cheap_bytes() const { return cheap_bytes_; }
   // The shard's, from its copied forward point on.
   void set_samples(ShardId shard, std::vector<Sample> samples);
   // No pass should go past this number for now. It is SeqNum::max() if they may do as they like.

@@ -1,0 +1,34 @@
+# A pass that reads the log once
+
+## The problem
+A pass goes through the held tags by key, and the log has their records by time. It gathered as many tags as fitted in memory, read their records, and began again. Each gathering was spread over the whole stretch, so the reads grew with the square of the tags.
+With 2.5 million small held tags a pass read its 351 MB of log 33 times, and with ten million it hadn't ended after 400 s (measured).
+
+## The choice
+Going from one order to another in bounded memory is an external sort, so the only question is where to pay for it. The options were weighed by reasoning.
+
+| option | verdict |
+| --- | --- |
+| Leaner gatherings | They gain about three times, and the square stays. |
+| Steps that each fit in memory | Every pass looks at every tag, so the square moves to the CPU. |
+| Write the held file in the log's order | No sort is needed now. But each later rewrite, list and replay would then take a read for each record. |
+| Scan the log, and ask a filter of the held tags | It parses all the garbage too, and must understand links and batches a second time. |
+| Walk the tags twice, and let the first walk fill a cache | It can't be wrong, but it doubles the lookups, which are most of the CPU. |
+| **Sort the pass's own work on the disk** | Chosen. There is one walk, and the held file comes out in key order. |
+
+A tag whose page needs the log is *parked* as about 200 bytes and its postings. Their places go into a bin for each stretch of the log. One sweep reads the stretches in order, and deals the records into a bin for each batch of parked tags. Each batch fits in memory.
+The bins stay in memory until they outgrow it, so a small pass takes the same path and touches no file. All pages of a long tag are parked in the one walk, where each used to take a gathering of its own.
+
+The shards of a loop share its blocks. So each pass tells the loop's reader where it will ask next, and the reader doesn't go past that. A pass that has made no progress for half a second no longer counts.
+
+## How it meets the rest
+| | rule |
+| --- | --- |
+| erasures | The scratch file has records as the log had them. It counts as a held file, so a purge waits until it is gone. One that is filled while the log is being purged counts as stale too. |
+| restarts, restores and backups | No checkpoint names the file, so it is removed as any orphan is, and never copied. A restart during the sweep loses the pass's work so far. |
+| upgrades | The held files' format is unchanged, and 0.5.0 removes a scratch file in the same way. |
+| damage | Each piece has a checksum. If one fails, or a write does, the pass is given up and the next one stays in memory. |
+| full disks | The scratch files may take a quarter of the free room beyond two reserves. Without room, a pass sweeps once for each batch. |
+| trims, holds, quotas and late attempts | A tag is judged as before, and its hold still follows its copies. A parked tag could always wait for any time. |
+
+A third of the random runs give a pass 1 KiB of memory, so nearly all their passes spill.
