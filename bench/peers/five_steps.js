@@ -3,8 +3,7 @@
 //   five_steps.js serve SYSTEM PORT PROCESSES
 //   five_steps.js load SYSTEM ADDRESS IN_FLIGHT WARMUP_SECONDS SECONDS
 //
-// With KEYS=N in its environment, the load adds to N shared counters instead. With CHILDREN=N, it is one
-// workflow that awaits so many.
+// With CHILDREN=N in its environment, the load is one workflow that awaits so many. Restate's counter is for objects.js.
 import assert from "node:assert/strict";
 import cluster from "node:cluster";
 import { Agent, createServer, request } from "node:http";
@@ -13,10 +12,9 @@ import { createRequire } from "node:module";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const { Client, State, workflow } = await import(`${process.env.CHECKOUT}/clients/typescript/dist/index.js`);
+const { Client, workflow } = await import(`${process.env.CHECKOUT}/clients/typescript/dist/index.js`);
 
 const STEPS = ["reserve", "charge", "label", "pack", "ship"];
-const KEYS = Number(process.env.KEYS ?? 0);
 const CHILDREN = Number(process.env.CHILDREN ?? 0);
 
 async function fiveSteps(step, number) {
@@ -45,11 +43,6 @@ const systems = {
         return workflow.result(client, id);
       };
     },
-    adder(address) {
-      const add = (total, amount) => [total + amount, total + amount];
-      const counters = new State(new Client({ endpoints: address }), "counter/", add, { initial: 0 });
-      return (key, id) => counters.apply(key, 1, { id });
-    },
   },
   restate: {
     server() {
@@ -71,17 +64,14 @@ const systems = {
     caller(address) {
       return (number) => post(address, `/order/${number}/run`, number);
     },
-    adder(address) {
-      return (key, id) => post(address, `/counter/${key}/add`, 1, { "idempotency-key": id });
-    },
   },
 };
 
 const agent = new Agent({ keepAlive: true });
 
-function post(address, path, number, moreHeaders) {
+function post(address, path, number) {
   const [host, port] = address.split(":");
-  const headers = { "content-type": "application/json", ...moreHeaders };
+  const headers = { "content-type": "application/json" };
   return new Promise((resolve, reject) => {
     request({ host, port, path, headers, method: "POST", agent }, (response) => resolve(json(response)))
       .on("error", reject)
@@ -90,16 +80,9 @@ function post(address, path, number, moreHeaders) {
 }
 
 function checkedCalls(system, address) {
-  if (KEYS === 0) {
-    const call = system.caller(address);
-    if (CHILDREN) return async () => assert.equal(await call(CHILDREN, "order/parent"), CHILDREN);
-    return async (number) => assert.equal(await call(number), number + STEPS.length);
-  }
-  const [add, seen] = [system.adder(address), new Set()];
-  return async (number) => {
-    const total = await add(String(number % KEYS), String(number));
-    assert.ok(total > 0 && seen.size < seen.add(total * KEYS + (number % KEYS)).size);
-  };
+  const call = system.caller(address);
+  if (CHILDREN) return async () => assert.equal(await call(CHILDREN, "order/parent"), CHILDREN);
+  return async (number) => assert.equal(await call(number), number + STEPS.length);
 }
 
 function serve(system, port, processes) {

@@ -1,4 +1,4 @@
-"""five_steps.js for Metalog's asyncio SDK, behind uvicorn. It takes the same arguments, but for KEYS."""
+"""five_steps.js for Metalog's asyncio SDK, behind uvicorn. It takes the same arguments."""
 
 import asyncio
 import itertools
