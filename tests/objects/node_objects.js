@@ -202,3 +202,18 @@ test("an operation that keeps failing holds up no undo", async () => {
   await assert.rejects(workflow.run(client, "ruled out", flow), workflow.TerminalError);
   assert.deepEqual(undone, ["charge"]);
 });
+
+test("calls that wait may be a client's first, and so have to ask for their date", async () => {
+  // The tokens shift the questions, so that some question ends just where a buffer does.
+  for (let size = 1; size < 33; size += 3) {
+    const fresh = new Client({
+      token: "t".repeat(size),
+      timeoutMs: PATIENCE_MS,
+      silenceLimitMs: PATIENCE_MS,
+    });
+    const takes = range(600).map(() => new Queue(fresh, "node/empty").take({ waitMs: PATIENCE_MS }));
+    await fresh.tail();
+    fresh.close();
+    for (const { reason } of await Promise.allSettled(takes)) assert.equal(reason.code, "unavailable");
+  }
+});

@@ -5,7 +5,7 @@ import type { Rotation } from "./dialer.js";
 import type { Failure } from "./errors.js";
 import { Connection, PING, TRIAL } from "./connection.js";
 import type { Mark } from "./mark.js";
-import { dated, isAppend, isDated, read, type Request, withdrawal } from "./request.js";
+import { ASK_DATE, dated, isAppend, isDated, read, type Request, withdrawal } from "./request.js";
 import type { Endpoint, Settings } from "./settings.js";
 import {
   clusterOf,
@@ -242,7 +242,7 @@ export class Engine {
       left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
     const { request } = operation;
     const attempt = isDated(request) ? dated(request, this.owner.dateOf(operation)) : request;
-    connection.send(attempt, number, left, waitMs);
+    connection.send(attempt, number, left, attempt === ASK_DATE ? 0 : waitMs);
   }
 
   #onGreeting(message: Reader): void {

@@ -116,6 +116,7 @@ export function extendRelease({ type, body }: Request<unknown>, upto: bigint): b
   return true;
 }
 
+const datedCalls = new Writer();
 const dateBytes = new Uint8Array(8);
 const dateView = new DataView(dateBytes.buffer);
 
@@ -135,14 +136,17 @@ function datedCall(
 ): Pick<Request<unknown>, "type" | "body"> {
   const more =
     (call.since === undefined ? `&since=${since}` : "") + (upto === undefined ? "" : `&upto=${upto}`);
-  const undated = Buffer.from(call.body.buffer, call.body.byteOffset, call.body.length);
+  const { body } = call;
   const methodAt = waitOffsetOf(wire.ENVELOPE) + 4;
-  const targetAt = methodAt + 1 + undated.readUInt8(methodAt);
-  const size = undated.readUInt32LE(targetAt);
+  const targetAt = methodAt + 1 + (body[methodAt] as number);
+  let size = 0;
+  for (let index = 3; index >= 0; index--) size = size * 256 + (body[targetAt + index] as number);
   const end = targetAt + 4 + size;
-  const body = Buffer.concat([undated.subarray(0, end), Buffer.from(more), undated.subarray(end)]);
-  body.writeUInt32LE(size + more.length, targetAt);
-  return { type: wire.ENVELOPE, body };
+  datedCalls.bytes(body.subarray(0, end));
+  datedCalls.ascii(more);
+  datedCalls.bytes(body.subarray(end));
+  datedCalls.setU32(targetAt, size + more.length);
+  return { type: wire.ENVELOPE, body: datedCalls.take() };
 }
 
 export function read<T>(
@@ -249,25 +253,18 @@ export function functionKeys(prefix: string, voucher?: string): Request<Buffer[]
 }
 
 export function api(method: string, path: string, options: ApiOptions): Request<unknown> {
-  const query = new URLSearchParams();
-  for (const [name, given] of Object.entries(options.parameters ?? {})) {
-    for (const value of [given ?? []].flat())
-      query.append(name, utf8(`\`${name}\``, spellingOf(`\`${name}\``, value)).toString());
-  }
-  const has = (name: string): boolean => query.has(name) || new RegExp(`[?&]${name}=`).test(path);
+  const target = targetOf(path, options.parameters ?? {});
+  const has = (name: string): boolean => target.includes(`?${name}=`) || target.includes(`&${name}=`);
   const changes = method !== "GET" && method !== "HEAD";
   const { body = "", id = changes ? drawId() : undefined } = options;
   out.discard();
   out.u8(wire.CALL_SUBTYPE);
   out.u32(0);
   sizedName("the method", method, MAX_TAG_BYTES);
-  sizedBytes(Buffer.from(`${path}${path.includes("?") ? "&" : "?"}${query.toString()}`));
+  sizedData(target);
   if (id === undefined) out.u8(0);
   else sizedName("the request ID", id, MAX_ID_BYTES);
-  sizedBytes(
-    body instanceof Uint8Array ? body : utf8("the data", body),
-    path === "/v1/state/commit" ? MAX_COMMIT_BYTES : MAX_DATA_BYTES,
-  );
+  sizedData(body, path === "/v1/state/commit" ? MAX_COMMIT_BYTES : MAX_DATA_BYTES);
   return {
     type: wire.ENVELOPE,
     body: out.take(),
@@ -291,10 +288,37 @@ export function withdrawal(call: number): Pick<Request<unknown>, "type" | "body"
   return { type: wire.ENVELOPE, body: out.take() };
 }
 
-function sizedBytes(bytes: Uint8Array, limit = MAX_DATA_BYTES): void {
-  checkLimit("the call", bytes.length, limit);
-  out.u32(bytes.length);
-  out.bytes(bytes);
+function targetOf(path: string, parameters: NonNullable<ApiOptions["parameters"]>): string {
+  let target = path;
+  let separator = path.includes("?") ? "&" : "?";
+  const add = (name: string, value: unknown): void => {
+    const text = typeof value === "string" ? value : spellingOf(`\`${name}\``, value);
+    target += `${separator}${escaped("a parameter's name", name)}=${escaped(name, text)}`;
+    separator = "&";
+  };
+  for (const name of Object.keys(parameters)) {
+    const given = parameters[name];
+    if (Array.isArray(given)) given.forEach((value) => add(name, value));
+    else if (given != null) add(name, given);
+  }
+  return target === path ? path + separator : target;
+}
+
+function escaped(name: string, text: string): string {
+  return /^[\w./-]*$/.test(text) ? text : encodeURIComponent(utf8(`\`${name}\``, text).toString());
+}
+
+function sizedData(data: Data, limit = MAX_DATA_BYTES): void {
+  // Past this, Node's encoder is quicker than a loop.
+  const shortUnits = 256;
+  const start = out.size;
+  out.u32(0);
+  if (typeof data !== "string" || data.length > shortUnits || !out.ascii(data)) {
+    const bytes = data instanceof Uint8Array ? data : utf8("the data", data);
+    checkLimit("the call", bytes.length, limit);
+    out.bytes(bytes);
+  }
+  out.setU32(start, out.size - start - 4);
 }
 
 /** Throws unless a record could have this tag and request ID. */
