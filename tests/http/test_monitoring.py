@@ -72,6 +72,10 @@ class Monitoring(unittest.TestCase):
         self.assertEqual(counts, sorted(counts))
         self.assertLess(counts[0], counts[-1])
         self.assertIn(f'metalog_engine_append_seconds_count{{loop="0"}} {counts[-1]:.0f}\n', text)
+        # The API has a thread for each loop, and those count as loops too.
+        busy = re.findall(r'(?m)^metalog_loop_busy_seconds_total\{loop="(api)?(\d+)"\} [\d.e-]*[1-9]', text)
+        self.assertEqual([n for is_api, n in busy if is_api], [n for is_api, n in busy if not is_api])
+        self.assertIn(("api", "0"), busy)
 
     def test_prometheus_scrapes_every_node(self):
         targets = [Api(node["http"]).address for node in self.nodes]

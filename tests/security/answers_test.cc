@@ -9,7 +9,8 @@ namespace {
 TEST(Answers, OneOfAnySizeMakesAWholeMessageAndHidesNoEffect) {
   for (const size_t size_bytes : {kMaxMessageBytes - kKiB, kMaxMessageBytes - 1, kMaxMessageBytes + 1}) {
     for (const bool acts : {false, true}) {
-      const Buffer sent = answer_of(1, {200, std::string(size_bytes, ' ')}, acts);
+      Buffer sent;
+      append_answer(sent, 1, {200, std::string(size_bytes, ' ')}, acts);
       Bytes bytes = sent.view();
       Message message;
       ASSERT_EQ(take_message(bytes, message), Framing::kWhole);

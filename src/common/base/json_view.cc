@@ -7,10 +7,14 @@
 namespace metalog::json {
 namespace {
 
-constexpr Bytes kSpace = " \t\r\n";
+constexpr Bytes kByteOrderMark = "\xef\xbb\xbf";
 constexpr char32_t kReplacement = 0xfffd;
 
-void skip_space(Bytes& in) { in.remove_prefix(std::min(in.find_first_not_of(kSpace), in.size())); }
+bool is_space(char letter) { return letter == ' ' || letter == '\t' || letter == '\r' || letter == '\n'; }
+
+void skip_space(Bytes& in) {
+  while (!in.empty() && is_space(in.front())) in.remove_prefix(1);
+}
 
 bool take_sign(Bytes& in, char sign) {
   skip_space(in);
@@ -24,31 +28,51 @@ struct Extent {
   size_t levels = 0;
 };
 
+// Of the string that begins just before `from`, or the text's size if it doesn't end.
+size_t closing_quote(Bytes text, size_t from) {
+  // Most strings are too short for a search to pay.
+  constexpr size_t kShortBytes = 16;
+  size_t at = from;
+  for (const size_t end = std::min(from + kShortBytes, text.size()); at < end;
+       at += text[at] == '\\' ? 2 : 1) {
+    if (text[at] == '"') return at;
+  }
+  for (at = text.find('"', at); at != Bytes::npos; at = text.find('"', at + 1)) {
+    size_t slashes = 0;
+    while (text[at - slashes - 1] == '\\') ++slashes;
+    if (slashes % 2 == 0) return at;
+  }
+  return text.size();
+}
+
 // Of the string, list or object with which the text begins.
 Extent extent_of(Bytes text) {
   size_t depth = 0;
   size_t deepest = 0;
-  bool in_string = false;
   for (size_t i = 0; i < text.size(); ++i) {
     const char letter = text[i];
     if (letter == '"') {
-      in_string = !in_string;
-    } else if (in_string) {
-      i += letter == '\\' ? 1 : 0;
+      i = closing_quote(text, i + 1);
     } else if (letter == '[' || letter == '{') {
       deepest = std::max(deepest, ++depth);
     } else if (letter == ']' || letter == '}') {
       --depth;
     }
-    if (depth == 0 && !in_string) return {i + 1, deepest};
+    if (depth == 0 && i < text.size()) return {i + 1, deepest};
   }
   return {};
 }
 
-bool is_enclosed(Bytes text) { return text.find_first_of("\"[{") == 0; }
+bool is_enclosed(Bytes text) {
+  return text.starts_with('"') || text.starts_with('[') || text.starts_with('{');
+}
+
+bool ends_word(char letter) {
+  return is_space(letter) || letter == ',' || letter == ':' || letter == ']' || letter == '}';
+}
 
 // Calls `take_item` for each item between the brackets.
-bool walk(Bytes in, char opening, char closing, const auto& take_item) {
+bool walk(Bytes& in, char opening, char closing, const auto& take_item) {
   if (!take_sign(in, opening)) return false;
   if (take_sign(in, closing)) return true;
   do {
@@ -88,8 +112,7 @@ char32_t take_escape(Bytes& in) {
 }  // namespace
 
 View View::of(Bytes document) {
-  if (constexpr Bytes kByteOrderMark = "\xef\xbb\xbf"; document.starts_with(kByteOrderMark))
-    document.remove_prefix(kByteOrderMark.size());
+  if (document.starts_with(kByteOrderMark)) document.remove_prefix(kByteOrderMark.size());
   const View value = take(document);
   skip_space(document);
   return document.empty() ? value : View();
@@ -98,9 +121,35 @@ View View::of(Bytes document) {
 View View::take(Bytes& in) {
   skip_space(in);
   const View value(in.substr(
-      0, is_enclosed(in.substr(0, 1)) ? extent_of(in).size_bytes : in.find_first_of(" \t\r\n,:]}")));
+      0, is_enclosed(in) ? extent_of(in).size_bytes : std::ranges::find_if(in, ends_word) - in.begin()));
   in.remove_prefix(value.spelling_.size());
   return value;
+}
+
+bool View::take_members(Bytes& in, const auto& visit) {
+  return walk(in, '{', '}', [&](Bytes& rest) {
+    const View name = take(rest);
+    const View value = name.spelling_.starts_with('"') && take_sign(rest, ':') ? take(rest) : View();
+    if (value.exists()) visit(name, value);
+    return value.exists();
+  });
+}
+
+void View::find_members(Bytes document, std::span<const Bytes> names, std::span<View> values) {
+  if (document.starts_with(kByteOrderMark)) document.remove_prefix(kByteOrderMark.size());
+  const bool sound = take_members(document, [&](const View& name, const View& value) {
+    for (size_t i = 0; i < names.size(); ++i) {
+      if (name.is_text(names[i])) values[i] = value;
+    }
+  });
+  skip_space(document);
+  if (!sound || !document.empty()) std::ranges::fill(values, View());
+}
+
+// It is a string.
+bool View::is_text(Bytes text) const {
+  const Bytes content = spelling_.substr(1, spelling_.size() - 2);
+  return std::ranges::find(content, '\\') == content.end() ? content == text : this->text() == text;
 }
 
 bool View::is_object() const {
@@ -110,25 +159,18 @@ bool View::is_object() const {
 size_t View::levels() const { return is_enclosed(spelling_) ? extent_of(spelling_).levels : 0; }
 
 View View::operator[](Bytes name) const {
-  View found;
-  const bool sound = for_each_member([&](const View& its_name, const View& value) {
-    if (its_name.text() == name) found = value;
-  });
-  return sound ? found : View();
+  return spelling_.starts_with('{') ? members_of(spelling_, name)[0] : View();
 }
 
 bool View::for_each_member(const std::function<void(const View& name, const View& value)>& visit) const {
-  return walk(spelling_, '{', '}', [&](Bytes& in) {
-    const View name = take(in);
-    const View value = name.spelling_.starts_with('"') && take_sign(in, ':') ? take(in) : View();
-    if (value.exists()) visit(name, value);
-    return value.exists();
-  });
+  Bytes in = spelling_;
+  return take_members(in, visit);
 }
 
 bool View::for_each_element(const std::function<void(const View&)>& visit) const {
-  return walk(spelling_, '[', ']', [&](Bytes& in) {
-    const View element = take(in);
+  Bytes in = spelling_;
+  return walk(in, '[', ']', [&](Bytes& rest) {
+    const View element = take(rest);
     if (element.exists()) visit(element);
     return element.exists();
   });

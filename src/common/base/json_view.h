@@ -3,8 +3,10 @@
 // write. This takes one pass for each lookup, and checks only the levels that it looks at.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "common/base/buffer.h"
@@ -17,6 +19,8 @@ class View {
   View() = default;
   // One leading byte order mark is dropped.
   static View of(Bytes document);
+  // As in `members_of`.
+  static void find_members(Bytes document, std::span<const Bytes> names, std::span<View> values);
 
   bool exists() const { return !spelling_.empty(); }
   bool is_null() const { return spelling_ == "null"; }
@@ -40,8 +44,18 @@ class View {
  private:
   explicit View(Bytes spelling) : spelling_(spelling) {}
   static View take(Bytes& in);
+  static bool take_members(Bytes& in, const auto& visit);
+  bool is_text(Bytes text) const;
 
   Bytes spelling_;
 };
+
+// What `View::of(document)[name]` gives for each name, in one pass.
+template <class... Names>
+std::array<View, sizeof...(Names)> members_of(Bytes document, const Names&... names) {
+  std::array<View, sizeof...(Names)> values;
+  View::find_members(document, std::array<Bytes, sizeof...(Names)>{names...}, values);
+  return values;
+}
 
 }  // namespace metalog::json

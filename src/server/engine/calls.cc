@@ -52,10 +52,12 @@ void Calls::abandon(uint64_t number, const std::optional<Refusal>& refusal) {
 }
 
 std::optional<Calls::Pending> Calls::take(uint64_t number) {
-  auto node = pending_.extract(number);
-  if (!node) return std::nullopt;
-  by_client_.erase({node.mapped().caller.client, node.mapped().caller.request, number});
-  return std::move(node.mapped());
+  const auto found = pending_.find(number);
+  if (found == pending_.end()) return std::nullopt;
+  std::optional<Pending> call = std::move(found->second);
+  pending_.erase(found);
+  by_client_.erase({call->caller.client, call->caller.request, number});
+  return call;
 }
 
 }  // namespace metalog::engine

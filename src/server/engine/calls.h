@@ -2,7 +2,7 @@
 // the driver pass it on, and carries the answer back.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "common/wire/call.h"
@@ -32,7 +32,7 @@ class Calls {
 
   Context context_;
   uint64_t last_number_ = 0;
-  std::map<uint64_t, Pending> pending_;
+  boost::unordered_flat_map<uint64_t, Pending> pending_;
   std::set<std::tuple<Address, uint64_t, uint64_t>> by_client_;  // With its number, and then ours.
 };
 

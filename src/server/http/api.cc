@@ -54,17 +54,21 @@ Call Api::handle(const Request& request, const Respond& respond) {
   return std::move(exchange.call);
 }
 
-std::optional<size_t> Api::affinity_of(const Request& request) const {
-  const Route* route = route_of(request);
+std::optional<size_t> Api::affinity_of(Bytes method, Bytes path, Bytes query) const {
+  const Route* route = route_of(method, path);
   if (route == nullptr || route->affinity.empty()) return std::nullopt;
-  const std::vector<std::string> values = QueryString(request.query).take_all(route->affinity);
+  const std::vector<std::string> values = QueryString(query).take_all(route->affinity);
   return values.empty() ? 0 : std::hash<std::string>()(std::ranges::min(values));
 }
 
-const Route* Api::route_of(const Request& request) const {
-  const Bytes method = request.method == "HEAD" ? Bytes("GET") : request.method;
+bool Api::may_block(const Request& request) const {
+  return route_of(request)->method.late == Late::kLeases || QueryString(request.query).count("wait") > 0;
+}
+
+const Route* Api::route_of(Bytes method, Bytes path) const {
+  if (method == "HEAD") method = "GET";
   const auto found = std::ranges::find_if(
-      routes_, [&](const Route& route) { return route.path == request.path && route.method.name == method; });
+      routes_, [&](const Route& route) { return route.path == path && route.method.name == method; });
   return found == routes_.end() ? nullptr : &*found;
 }
 

@@ -19,7 +19,9 @@ class Api {
   Call serve(const Request& request, const Respond& respond);
 
   // Requests with the same number must be served by the same thread. Any thread may call it.
-  std::optional<size_t> affinity_of(const Request& request) const;
+  std::optional<size_t> affinity_of(Bytes method, Bytes path, Bytes query) const;
+  // Whether it ends when its caller hangs up. Any thread may call it.
+  bool may_block(const Request& request) const;
 
  private:
   struct KnownToken {
@@ -28,7 +30,8 @@ class Api {
   };
 
   Call handle(const Request& request, const Respond& respond);
-  const Route* route_of(const Request& request) const;
+  const Route* route_of(Bytes method, Bytes path) const;
+  const Route* route_of(const Request& request) const { return route_of(request.method, request.path); }
   Response refuse_unrouted(const Request& request) const;
   Service::Admission authenticate(const Request& request, bool loopback);
 

@@ -14,6 +14,7 @@ class Forwarder {
   explicit Forwarder(const RouteContext& context);
 
   void note_race(const std::string& key);
+  bool has_raced(const std::string& key) const { return raced_at_.contains(key); }
   // Passes the call on without its wait. False if this engine is to serve it. `otherwise` runs if the other
   // engine has failed and done nothing, or has no job for a call that waits. `on_jobs` sees an answer that
   // has jobs, even if its caller has gone.

@@ -134,8 +134,8 @@ Intake::Intake(Sessions& sessions, Budgets& budgets, bool has_tokens, Handle han
              WorkLine(budgets.work_bytes)} {}
 
 Call Intake::serve(const Request& request, const Respond& respond) {
-  const Needs needs = needs_of(request);
   QueryString query(request.query);
+  const Needs needs = needs_of(request, query);
   const std::optional<client::Mark> mark = query.take_mark("mark");
   if (!mark && !needs.charge && needs.gathered_bytes == 0) return handle_(request, respond);
   const client::Milliseconds timeout = query.take_seconds("timeout").value_or(client::Options().timeout);

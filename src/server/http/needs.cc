@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "server/http/query.h"
 #include "server/objects/limits.h"
 
 namespace metalog::http {
@@ -48,17 +47,16 @@ constexpr auto kRules = std::to_array<Rule>({
 });
 
 // One key's state is sent as soon as it is read. Any further one is kept, perhaps with a transaction's offer.
-Needs needs_for_keys(const Request& request) {
-  const size_t keys =
-      std::clamp<size_t>(QueryString(request.query).take_all("key").size(), 1, objects::kMaxKeys);
+Needs needs_for_keys(const Request& request, const QueryString& query) {
+  const size_t keys = std::clamp<size_t>(query.count("key"), 1, objects::kMaxKeys);
   return {false, (keys - 1) * 2 * objects::kMaxValueBytes,
           request.path == "/v1/state/commit" ? Work::kCommitting : Work::kReadingKeys};
 }
 
 }  // namespace
 
-Needs needs_of(const Request& request) {
-  if (request.path.starts_with("/v1/state")) return needs_for_keys(request);
+Needs needs_of(const Request& request, const QueryString& query) {
+  if (request.path.starts_with("/v1/state")) return needs_for_keys(request, query);
   return std::ranges::find_if(kRules, [&](const Rule& rule) { return request.path.starts_with(rule.prefix); })
       ->needs;
 }

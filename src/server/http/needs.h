@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/http/exchange.h"
+#include "server/http/query.h"
 
 namespace metalog::http {
 
@@ -18,6 +19,6 @@ struct Needs {
 };
 
 // A path that it doesn't know needs as much as any.
-Needs needs_of(const Request& request);
+Needs needs_of(const Request& request, const QueryString& query);
 
 }  // namespace metalog::http

@@ -106,7 +106,8 @@ void ObjectHost::serve(Exchange& exchange, const std::optional<client::Error>& f
 
 void ObjectHost::serve_or_forward(Exchange& exchange, const std::optional<client::Error>& fault,
                                   const Start& start, const Forwarding& how) {
-  if (exchange.query.take_flag("forwarded") || how.stays || fault || exchange.mark || exchange.query.finish())
+  if (exchange.query.take_flag("forwarded") || how.stays || fault || exchange.mark ||
+      !forwarder_.has_raced(how.key) || exchange.query.finish())
     return serve(exchange, fault, start, how.wait);
   const auto carrier = std::make_shared<Carrier>();
   exchange.call = {carrier, how.wait > 0s};

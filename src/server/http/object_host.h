@@ -17,6 +17,7 @@ struct Forwarding {
 
 class ObjectHost {
  public:
+  // No copy of it is called twice.
   using Start = std::function<objects::Objects::Pending(objects::Caller)>;
 
   explicit ObjectHost(const RouteContext& context);

@@ -2,6 +2,7 @@
 // anything was wrong or is left over, so that a typo can't drop a condition.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <chrono>
 #include <optional>
 #include <string>
@@ -14,6 +15,14 @@ namespace metalog::http {
 
 inline constexpr uint32_t kMaxSeconds = 3600;
 
+// A request's target, in its two parts. Neither is decoded.
+struct Target {
+  static Target of(std::string_view target);
+
+  std::string_view path;
+  std::string_view query;
+};
+
 // A malformed one stays as it is.
 std::string decoded_path(std::string_view path);
 // As `take_mark` reads it.
@@ -21,7 +30,10 @@ std::string text_of(client::Mark mark);
 
 class QueryString {
  public:
+  // The text must outlive it. Only the values that are taken are decoded.
   explicit QueryString(std::string_view query);
+
+  size_t count(std::string_view name) const;
 
   // None of these may be empty, and only the first may be repeated.
   std::vector<std::string> take_all(std::string_view name);
@@ -40,7 +52,18 @@ class QueryString {
   std::optional<std::string> finish();
 
  private:
-  std::vector<std::pair<std::string, std::string>> parameters_;
+  struct Parameter {
+    bool has_name(std::string_view wanted) const;
+
+    std::string_view name;
+    std::string_view value;
+    bool has_plain_name = true;
+  };
+
+  // Calls `visit` with the value of each parameter of that name.
+  void take_each(std::string_view name, const auto& visit);
+
+  boost::container::small_vector<Parameter, 8> parameters_;
   std::optional<std::string> mistake_;
   std::string_view missing_;
 };

@@ -113,7 +113,8 @@ Respond Exchange::date_as_oldest(Respond wrapped) {
 
 std::string Exchange::take_id() {
   if (request.idempotency_keys.empty()) return {};
-  std::string id = unquoted(request.idempotency_keys.front()).value_or(request.idempotency_keys.front());
+  const std::string& key = request.idempotency_keys.front();
+  std::string id = request.is_call ? key : unquoted(key).value_or(key);
   if (id.empty() || request.idempotency_keys.size() > 1)
     query.fail("Idempotency-Key must be given once, and not be empty");
   return id;

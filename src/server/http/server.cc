@@ -1,6 +1,7 @@
 #include "server/http/server.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 
 #include <boost/asio/dispatch.hpp>
 #include <boost/asio/executor_work_guard.hpp>
@@ -10,6 +11,7 @@
 #include <deque>
 #include <thread>
 
+#include "common/base/memory.h"
 #include "server/http/api.h"
 #include "server/http/connection.h"
 #include "server/http/console_pages.h"
@@ -58,7 +60,7 @@ class Worker final : public Service {
         all_(all),
         budgets_(connections_for_each(options),
                  std::max(options.memory_bytes / options.threads, kLeastBytesOfAThread), options.patience) {
-    if (!options.engine.empty()) api_.emplace(context_, options, budgets_);
+    if (!options.engine.empty()) wire_calls_.emplace(context_, api_.emplace(context_, options, budgets_));
   }
 
   asio::io_context& context() { return context_; }
@@ -66,7 +68,9 @@ class Worker final : public Service {
 
   PollClock& poll_clock() { return poll_clock_; }
 
-  void run() {
+  void run(const std::string& name) {
+    name_this_thread(name);
+    if (api_) advise_huge_heap();
     const auto stay = asio::make_work_guard(context_);
     context_.run();
   }
@@ -84,10 +88,17 @@ class Worker final : public Service {
     asio::post(context_, [this] { budgets_.connections.evict_oldest({}, monotonic_now()); });
   }
   // This one, unless the request's route needs another.
-  Worker& worker_for(const Request& request) {
-    const std::optional<size_t> affinity = all_.size() > 1 ? api_->affinity_of(request) : std::nullopt;
+  Worker& worker_for(Bytes method, Bytes path, Bytes query) {
+    const std::optional<size_t> affinity = api_->affinity_of(method, path, query);
     return affinity ? all_[*affinity % all_.size()] : *this;
   }
+  std::function<void()> pass(const PassedCall& passed) {
+    if (all_.size() == 1) return wire_calls_.value().pass(passed);
+    const auto [path, query] = Target::of(passed.call.target);
+    return worker_for(passed.call.method, decoded_path(path), query).wire_calls_.value().pass(passed);
+  }
+
+ private:
   // Serves a request that another thread has received. `respond` runs on this worker's. The result gives the
   // request up.
   std::function<void()> adopt(Request request, Respond respond) {
@@ -99,7 +110,6 @@ class Worker final : public Service {
     return [this, number] { asio::post(context_, [this, number] { adopted_.erase(number); }); };
   }
 
- private:
   void serve_adopted(uint64_t number, const Request& request, Respond respond) {
     Admission admission = api_->admit(request, false);
     if (auto* refused = std::get_if<Response>(&admission)) return respond(std::move(*refused));
@@ -113,13 +123,13 @@ class Worker final : public Service {
   }
 
   Call serve_api(const Request& request, const Respond& respond) {
-    Worker& owner = worker_for(request);
+    Worker& owner = all_.size() == 1 ? *this : worker_for(request.method, request.path, request.query);
     if (&owner == this) return api_->serve(request, respond);
     const std::function<void()> give_up = owner.adopt(request, [this, respond](Response response) {
       asio::post(context_,
                  [respond, response = std::move(response)]() mutable { respond(std::move(response)); });
     });
-    if (!QueryString(request.query).take("wait")) return {};
+    if (!api_->may_block(request)) return {};
     // Once this worker has stopped, the other may be gone.
     const auto on_release = [this, give_up](void*) { context_.stopped() ? void() : give_up(); };
     return {.carrier = std::shared_ptr<void>(nullptr, on_release), .blocking = true};
@@ -172,6 +182,7 @@ class Worker final : public Service {
   asio::io_context context_{1};
   PollClock poll_clock_{context_};
   std::optional<Api> api_;
+  std::optional<WireCalls> wire_calls_;
   std::atomic<uint64_t> adoptions_ = 0;
   std::unordered_map<uint64_t, Call> adopted_;
   std::map<Render, std::vector<Respond>> askers_;
@@ -194,7 +205,10 @@ class RealServer final : public Server {
     CHECK(options_.threads > 0 && (!options_.https || options_.security != nullptr));
     options_.health = [this, of_node = std::move(options_.health)] { return with_own_metrics(of_node()); };
     while (workers_.size() < options_.threads) workers_.emplace_back(options_, prober_, workers_);
-    for (Worker& worker : workers_) threads_.emplace_back([&worker] { worker.run(); });
+    for (Worker& worker : workers_) {
+      threads_.emplace_back(&Worker::run, &worker, text("api", threads_.size()));
+      CHECK(pthread_getcpuclockid(threads_.back().native_handle(), &cpu_clocks_.emplace_back()) == 0);
+    }
   }
 
   ~RealServer() override { stop(); }
@@ -203,18 +217,8 @@ class RealServer final : public Server {
     return unless_thrown([&] { open(listener); });
   }
 
-  std::function<void()> serve(PassedCall passed) override {
-    Respond respond = [number = passed.call.request, acts = may_have_effect(passed.call.method),
-                       answer = std::move(passed.answer)](const Response& response) {
-      answer(answer_of(number, response, acts));
-    };
-    if (std::optional<Response> refused = refuse_oversized(passed.call)) {
-      respond(std::move(*refused));
-      return [] {};
-    }
-    Request request = request_of(passed);
-    Worker& worker = workers_[passed.call.request % workers_.size()].worker_for(request);
-    return worker.adopt(std::move(request), std::move(respond));
+  std::function<void()> serve(const PassedCall& passed) override {
+    return workers_[passed.call.request % workers_.size()].pass(passed);
   }
 
   void stop() override {
@@ -261,6 +265,15 @@ class RealServer final : public Server {
         {&Budgets::calls});
     add("metalog_http_buffered_bytes", "Large bodies and answers that are on their way.",
         {&Budgets::call_bytes, &Budgets::stranger_bytes});
+    // These threads never poll, so their CPU time is their work.
+    for (size_t thread = 0; thread < cpu_clocks_.size() && !options_.engine.empty(); ++thread) {
+      timespec used{};
+      if (clock_gettime(cpu_clocks_[thread], &used) != 0) continue;  // It has stopped.
+      const double seconds = static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+      health.labelled.push_back(
+          {text("loop=\"api", thread, '"'),
+           {"metalog_loop_busy_seconds_total", "Time spent in turns.", Metric::Kind::kCounter, seconds}});
+    }
     add_queue_metrics(health, *options_.queue_sizes, options_.security != nullptr);
     return health;
   }
@@ -291,6 +304,7 @@ class RealServer final : public Server {
   asio::thread_pool prober_{1};
   std::deque<Worker> workers_;
   std::vector<std::thread> threads_;
+  std::vector<clockid_t> cpu_clocks_;
   std::optional<tcp::acceptor> acceptor_;
   std::optional<asio::steady_timer> pause_;
   std::optional<ListenerWatch> listener_;

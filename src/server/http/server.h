@@ -57,7 +57,7 @@ class Server {
   // Takes HTTP connections from now on. Call it at most once.
   virtual Status listen(const Fd& listener) = 0;
   // A CallHandler, for a server with an engine. Any thread may call it.
-  virtual std::function<void()> serve(PassedCall passed) = 0;
+  virtual std::function<void()> serve(const PassedCall& passed) = 0;
   // Nothing is answered, and `health` isn't called, once it has returned.
   virtual void stop() = 0;
 

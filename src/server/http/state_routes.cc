@@ -12,7 +12,8 @@ using namespace objects;
 std::vector<std::string> take_keys(QueryString& query) {
   std::vector<std::string> keys = query.take_all("key");
   query.require(!keys.empty(), "key");
-  if (std::set(keys.begin(), keys.end()).size() < keys.size()) query.fail("a key is given more than once");
+  if (keys.size() > 1 && std::set(keys.begin(), keys.end()).size() < keys.size())
+    query.fail("a key is given more than once");
   return keys;
 }
 
@@ -41,18 +42,18 @@ void get(ObjectHost& host, Exchange& exchange) {
 void apply_operation(ObjectHost& host, Exchange& exchange) {
   QueryString& query = exchange.query;
   const std::string key = query.take_needed("key");
-  const Apply apply{{take_needed_id(exchange), exchange.request.body},
-                    take_version(query),
-                    query.take_number("after"),
-                    exchange.request.arrived_after};
+  Apply apply{{take_needed_id(exchange), exchange.request.body},
+              take_version(query),
+              query.take_number("after"),
+              exchange.request.arrived_after};
   const auto fault = first_of({fault_in_name(key), fault_in_id(apply.operation.id),
                                fault_in_value("the operation", apply.operation.op)});
-  const auto start = [&host, key, apply](Caller caller) {
-    return host.objects().apply(std::move(caller), key, apply);
-  };
   // Another engine would take an old request for a new one.
   const bool is_old = apply.arrived_after + kOldestToShare / 2 < monotonic_now();
-  host.serve_or_forward(exchange, fault, start, {key, is_old});
+  auto start = [&host, key, apply = std::move(apply)](Caller caller) mutable {
+    return host.objects().apply(std::move(caller), key, std::move(apply));
+  };
+  host.serve_or_forward(exchange, fault, std::move(start), {key, is_old});
 }
 
 void transact(ObjectHost& host, Exchange& exchange) {
@@ -66,16 +67,17 @@ void transact(ObjectHost& host, Exchange& exchange) {
 
 void commit(ObjectHost& host, Exchange& exchange) {
   QueryString& query = exchange.query;
-  const std::optional<Turn> turn = Turn::parse(query.take_needed("turn"));
+  std::optional<Turn> turn = Turn::parse(query.take_needed("turn"));
   if (!turn) query.fail("the parameter turn must be the one that the turn gave");
-  const Commit commit{take_keys(query), take_version(query), turn.value_or(Turn())};
-  const auto start = [&host, commit, body = exchange.request.body](Caller caller) {
-    return host.objects().commit(std::move(caller), commit, body);
-  };
+  Commit commit{take_keys(query), take_version(query), std::move(turn).value_or(Turn())};
   const bool stays = commit.keys.size() != 1 || commit.turn.reservation == 0 ||
                      host.objects().awaits(exchange.token, commit);
-  host.serve_or_forward(exchange, fault_in_keys(commit.keys), start,
-                        {stays ? "" : commit.keys[0], stays, true});
+  const Forwarding how{stays ? "" : commit.keys[0], stays, true};
+  const std::optional<Error> fault = fault_in_keys(commit.keys);
+  auto start = [&host, commit = std::move(commit), body = exchange.request.body](Caller caller) mutable {
+    return host.objects().commit(std::move(caller), std::move(commit), body);
+  };
+  host.serve_or_forward(exchange, fault, std::move(start), how);
 }
 
 void clear(ObjectHost& host, Exchange& exchange) {

@@ -73,7 +73,7 @@ const std::array kSettings{
     setting("storage.index_postings", kCount, 64, 1 << 26, FIELD(storage.index.table_postings)),
     setting("storage.index_cache", kBytes, kMiB, 1024 * kGiB, FIELD(storage.index.cache_bytes)),
     setting("engine.memory", kBytes, 16 * kMiB, 1024 * kGiB, FIELD(engine.memory_bytes)),
-    setting("engine.http_threads", kCount, 1, kMaxLoops, FIELD(http_threads)),
+    setting("engine.http_threads", kCount, 0, kMaxLoops, FIELD(http_threads)),
     setting("dispatcher.concurrency", kCount, 1, 100'000, FIELD(function_defaults.concurrency)),
     setting("dispatcher.timeout", kNanoseconds, number_of(100ms), number_of(24h),
             FIELD(function_defaults.timeout)),

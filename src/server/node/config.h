@@ -77,8 +77,8 @@ struct Config {
   // Their lists of members stay empty here.
   SequencerOptions sequencer;
   StorageOptions storage;
-  EngineOptions engine;  // Its memory is for all of a node's loops.
-  size_t http_threads = 1;
+  EngineOptions engine;     // Its memory is for all of a node's loops.
+  size_t http_threads = 0;  // Zero stands for one for each of the engine's loops.
   dispatcher::Function function_defaults{.concurrency = 64, .timeout = 60s};
   std::vector<dispatcher::Function> functions;  // Zero stands for the default.
   BackupConfig backup;

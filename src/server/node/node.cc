@@ -214,7 +214,7 @@ class Node {
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
          .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients),
          .dispatchers_password = dispatchers_password_,
-         .on_call = [this](PassedCall call) { return http_->serve(std::move(call)); }},
+         .on_call = [this](const PassedCall& call) { return http_->serve(call); }},
         std::move(*listeners));
     if (!server) return server.failure();
     server_ = std::move(*server);
@@ -222,6 +222,8 @@ class Node {
   }
 
   bool serves_api() const { return node_.role == Role::kEngine; }
+
+  size_t api_threads() const { return config_.http_threads == 0 ? node_.loops : config_.http_threads; }
 
   bool dispatches() const { return node_.role == Role::kEngine && !config_.file.empty(); }
 
@@ -260,7 +262,7 @@ class Node {
          .engine = serves_api() ? "unix:" + gateway_socket_ : "",
          .dispatchers_password = dispatchers_password_,
          .dispatcher = config_.dispatcher_options(node_),
-         .threads = serves_api() ? config_.http_threads : 1,
+         .threads = serves_api() ? api_threads() : 1,
          .memory_bytes = config_.engine.memory_bytes,
          .listed_engines = std::move(engines),
          .own_address = node_.address.text(),

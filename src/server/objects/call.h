@@ -30,6 +30,12 @@ bool failed_with(const Reply<T>& reply, ErrorCode code) {
   return !reply && reply.error().code == code;
 }
 
+// Moves the value out, which a Reply shows only as constant.
+template <class T>
+T&& take_value(Reply<T>& reply) {
+  return std::move(const_cast<T&>(*reply));
+}
+
 inline std::optional<uint64_t> older_of(std::optional<uint64_t> since, std::optional<uint64_t> other) {
   return since && other ? std::min(since, other) : std::max(since, other);
 }

@@ -11,6 +11,7 @@
 
 #include <charconv>
 
+#include "common/base/joined.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
 
@@ -88,7 +89,7 @@ Task<Reply<bool>> Cell::confirm_loss(const Snapshot& lost, std::optional<uint64_
 
 Task<Reply<Snapshot>> Cell::look(std::optional<uint64_t> upto) {
   for (;;) {
-    const Reply<Snapshot> snapshot = co_await walk_back(upto);
+    Reply<Snapshot> snapshot = co_await walk_back(upto);
     if (!snapshot) co_return snapshot;
     if (snapshot->is_lost) {
       const Reply<bool> confirmed = co_await confirm_loss(*snapshot, upto);
@@ -105,7 +106,7 @@ Task<Reply<Snapshot>> Cell::look(std::optional<uint64_t> upto) {
 
 Task<Reply<Snapshot>> Cell::open(bool asks_priority) {
   for (uint64_t own_priority = 0;;) {
-    const Reply<Snapshot> snapshot = co_await look();
+    Reply<Snapshot> snapshot = co_await look();
     if (!snapshot) co_return snapshot;
     if (snapshot->is_lost) {
       // A new value gives the tag a last record that can be read, and keeps out what was made of the lost
@@ -145,7 +146,7 @@ Task<Reply<uint64_t>> Cell::write(uint64_t if_last, std::string value, std::vect
   size_t untidy_bytes = untidy_bytes_ + value.size() + kRecordOverheadBytes;
   for (const Companion& record : companions) untidy_bytes += record.data.size() + kRecordOverheadBytes;
   if (untidy_bytes >= kBytesForATidying) untidy_bytes = 0;
-  companions.push_back({new_id(kind_) + "/" + std::to_string(untidy_bytes), std::move(value)});
+  companions.push_back({joined(new_id(kind_), "/", untidy_bytes), std::move(value)});
   std::vector<client::Batch::Entry> entries;
   entries.reserve(companions.size());
   for (const Companion& record : companions) entries.push_back({record.data, record.id, record.also});
@@ -180,7 +181,7 @@ void Cell::tidy_meanwhile() {
 // from happening if two engines' generators ever meet.
 std::string Cell::new_id(Bytes kind) const {
   Timers& timers = world_.timers;
-  return std::string(kind) + std::to_string(timers.random.next()) + "-" + std::to_string(timers.unix_ms());
+  return joined(kind, timers.random.next(), "-", timers.unix_ms());
 }
 
 Task<Reply<client::Appended>> Cell::note(Bytes kind, std::optional<uint64_t> if_last) {

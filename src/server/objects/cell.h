@@ -79,6 +79,7 @@ class Cell {
   Task<Done> tidy();
   // The same in the background, a few times a second at most.
   void tidy_meanwhile();
+  bool is_tidy() const { return !owes_tidying_ && !tidying_.is_running(); }
 
  private:
   static constexpr Bytes kReservationKind = "$priority/long/";

@@ -38,6 +38,8 @@ Task<Done> Key::run() {
     co_await serve_round();
     drop_ended();
     cell_.tidy_meanwhile();
+    // Most keys get one call now and then, and staying for the next would only fill the processor's cache.
+    if (waiters_.empty() && losses_ == 0 && floor_ == 0 && cell_.is_tidy()) break;
     if (waiters_.empty()) co_await sleep_until(now() + kLinger);
     if (waiters_.empty()) co_await cell_.tidy();
   }
@@ -50,9 +52,9 @@ Task<Done> Key::serve_round() {
   Waiters waiters;
   for (auto next = waiters_.begin(); next != waiters_.end() && waiters.size() < kMaxTurnOperations; ++next)
     waiters.push_back(&*next);
-  const Task<Reply<KeyState>> reading = settle(cell_, losses_ > 0 && losses_ % Cell::kLossesForPriority == 0);
+  Task<Reply<KeyState>> reading = settle(cell_, losses_ > 0 && losses_ % Cell::kLossesForPriority == 0);
   co_await look_for_repeats(waiters);
-  const Reply<KeyState> key = co_await reading;
+  const Reply<KeyState> key = co_await std::move(reading);
   if (!key) {
     for (Waiter* waiter : waiters) waiter->call->fail(key.error());
     co_return Done();
@@ -114,7 +116,9 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
     size_bytes += waiter->operation.op.size();
   }
   if (holder == nullptr) return false;
-  const uint64_t drawn = (world_.timers.random.next() | 1) & ~Turn::kShared;
+  // With 16 digits, the SDKs would parse the whole answer again, in search of numbers that a double can't
+  // hold.
+  const uint64_t drawn = (world_.timers.random.next() >> 15 | 1) & ~Turn::kShared;
   turn_ = Turn{operations.size() > 1 ? drawn | Turn::kShared : drawn, {key.last}, since};
   holder->call->answer(answer_with_turn(*turn_, holder->call->date, {&key, 1}, operations));
   return true;
@@ -142,7 +146,7 @@ Task<Done> Key::watch_for_others(uint64_t last) {
 }
 
 Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) {
-  const Commit commit = std::exchange(commit_, {});
+  Commit commit = std::exchange(commit_, {});
   const CallPtr committer = std::exchange(committer_, nullptr);
   std::map<Bytes, const Operation*> applied;
   for (const Operation& operation : commit.operations) applied[operation.id] = &operation;
@@ -154,7 +158,7 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) 
   if (committer->has_ended()) co_return Done();
 
   committer->in_doubt = true;
-  const State state{commit.version, commit.states[0]};
+  const State state{commit.version, std::move(commit.states[0])};
   const WriteOptions dated{.since = commit.turn.since};
   const Reply<uint64_t> written =
       co_await cell_.write(key.last, value_of(state), records_of(commit.operations), dated);
@@ -172,7 +176,7 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) 
       ++answered;
     }
     drop_ended();
-    co_await gather(waiters_, answered, now() - began);
+    if (answered > 1 || !waiters_.empty()) co_await gather(waiters_, answered, now() - began);
     co_return Done();
   }
   committer->in_doubt = leaves_doubt(written.error());

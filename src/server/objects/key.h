@@ -25,7 +25,7 @@ class Key final : public Object {
   Key(World& world, std::string key) : Object(world), cell_(world, kStateKind, std::move(key)) {}
 
   void apply(Apply apply, CallPtr call);
-  bool awaits(const Turn& turn) const { return turn_ && turn.text() == turn_->text(); }
+  bool awaits(const Turn& turn) const { return turn_ == turn; }
   // Each is for a turn that it awaits. After `abandon_turn`, every caller runs only its own operation.
   void commit(Commit commit, CallPtr call);
   void abandon_turn();

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "client/json/answers.h"
+#include "common/base/joined.h"
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
@@ -26,6 +27,11 @@ bool is_note(const client::Record& item) {
   return wire::released_value_in(item.id, item.data) != 0 || lists_parked_jobs(item);
 }
 
+std::string id_of_job(const client::Record& item, const json::View& given) {
+  const std::string id = given.text().substr(0, kMaxIdBytes);
+  return id.empty() ? std::string(item.id) : id;
+}
+
 }  // namespace
 
 OpenJob* LaneValue::find(uint64_t seq) {
@@ -34,7 +40,7 @@ OpenJob* LaneValue::find(uint64_t seq) {
 }
 
 void LaneValue::drop(uint64_t seq) {
-  std::erase_if(open, [seq](const OpenJob& job) { return job.seq == seq; });
+  if (const OpenJob* job = find(seq)) open.erase(open.begin() + (job - open.data()));
 }
 
 bool LaneValue::has_finished(uint64_t seq) const {
@@ -49,9 +55,9 @@ bool LaneValue::is_sound() const {
 size_t DelayRange::most_open() const { return least_ms == 0 ? kMaxOpenJobs : kMaxOpenDelayedJobs; }
 
 std::string item_for(Bytes body, Milliseconds delay, Bytes id) {
-  std::string item = delay == 0ms ? "{" : text(kDelayedStart, delay.count(), ',');
-  if (!id.empty()) item += R"("id":)" + json::quoted(id) + ',';
-  return item.append(R"("body":)").append(body) + '}';
+  const std::string start =
+      delay == 0ms ? "{" : joined(kDelayedStart, static_cast<uint64_t>(delay.count()), ",");
+  return joined(start, id.empty() ? "" : joined(R"("id":)", json::quoted(id), ","), R"("body":)", body, "}");
 }
 
 uint64_t delay_ms_of(const client::Record& item) {
@@ -67,17 +73,15 @@ uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms) {
   return std::min(item.time_ms, unix_ms) + json::View::of(item.data)["delay_ms"].count();
 }
 
-std::string id_of_job(const client::Record& item) {
-  const std::string id = json::View::of(item.data)["id"].text().substr(0, kMaxIdBytes);
-  return id.empty() ? std::string(item.id) : id;
-}
+std::string id_of_job(const client::Record& item) { return id_of_job(item, json::View::of(item.data)["id"]); }
 
 // Anyone with the right may have appended anything to the tag, and that mustn't spoil other jobs' answer.
-std::string json_of_job(const client::Record& item) {
-  const Bytes body = json::View::of(item.data)["body"].spelling();
-  return R"("id":)" + json::quoted(id_of_job(item)) + R"(,"body":)" +
-         (fault_in_value("", body) ? json::quoted(item.data.substr(0, kMaxValueBytes / 8))
-                                   : std::string(body));
+void append_job(std::string& out, const client::Record& item) {
+  const auto [id, body] = json::members_of(item.data, "id", "body");
+  json::append_string(out += R"("id":)", id_of_job(item, id));
+  out += R"(,"body":)";
+  fault_in_value("", body.spelling()) ? json::append_string(out, item.data.substr(0, kMaxValueBytes / 8))
+                                      : void(out += body.spelling());
 }
 
 ItemRead read_item(const World& world, const std::string& tag, uint64_t seq) {
@@ -137,9 +141,9 @@ Task<Reply<Items::Found>> Items::fetch(LaneValue& value, OpenJob::Phase phase, s
 Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted) {
   LaneValue& value = lane.jobs;
   wanted = std::min(wanted, kMostJobsInARound);
-  const Reply<Found> due_again = co_await fetch(value, kWaiting, wanted);
+  Reply<Found> due_again = co_await fetch(value, kWaiting, wanted);
   if (!due_again) co_return due_again;
-  Found ready = *due_again;
+  Found ready = take_value(due_again);
   // A run of items that aren't ready is passed in ever longer steps.
   size_t others = 0;
   uint64_t& after = ready.read_upto = value.cursor;
@@ -203,7 +207,9 @@ Task<bool> Items::bury_one(const client::Record& item, const std::function<void(
 Task<Reply<client::Appended>> Items::append_dead_letter(const client::Record& item) {
   const bool has_moved = item.data.starts_with(kDyingStart);
   const uint64_t first = has_moved ? json::View::of(item.data)["dying"].count() : item.seq;
-  const std::string rest = json_of_job(item) + "}";
+  std::string rest;
+  append_job(rest, item);
+  rest += '}';
   const Task<Reply<client::Appended>> appending = append_copy(dead_tag_, id_of_letter(first), "{" + rest);
   const Reply<client::Appended> appended = co_await appending;
   if (has_moved || !failed_with(appended, ErrorCode::kDiskFull)) co_return appended;

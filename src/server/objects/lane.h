@@ -72,8 +72,8 @@ std::string item_for(Bytes body, Milliseconds delay, Bytes id = {});
 uint64_t delay_ms_of(const client::Record& item);
 uint64_t due_ms_of(const client::Record& item, uint64_t unix_ms);
 std::string id_of_job(const client::Record& item);
-// The members "id" and "body".
-std::string json_of_job(const client::Record& item);
+// Adds the members "id" and "body".
+void append_job(std::string& out, const client::Record& item);
 // The tag's record of that number. Nothing if it has been erased or trimmed.
 using ItemRead = Task<Reply<std::optional<client::Record>>>;
 ItemRead read_item(const World& world, const std::string& tag, uint64_t seq);

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "common/base/hash.h"
+#include "common/base/joined.h"
 #include "common/base/text.h"
 #include "common/wire/codec.h"
 #include "server/objects/cell.h"
@@ -52,8 +53,8 @@ class Ledger : public Object {
   struct Waiter {
     Request request;
     CallPtr call;
-    // Gives the answer, from the number of the record that has the round's value. Without it the call waits
-    // on.
+    // Gives the answer, once, from the number of the record that has the round's value. Without it the call
+    // waits on.
     std::function<Reply<Answer>(uint64_t seq)> verdict{};
     bool gets_lease = false;         // By that verdict.
     bool goes_on_elsewhere = false;  // No further round sees it, so it keeps its place in a line.
@@ -67,7 +68,7 @@ class Ledger : public Object {
       call->in_doubt = true;
     }
     void decide(Reply<Answer> reply) {
-      decide_by([reply = std::move(reply)](uint64_t /*seq*/) { return reply; });
+      decide_by([reply = std::move(reply)](uint64_t /*seq*/) mutable { return std::move(reply); });
     }
   };
   using Round = std::vector<Waiter*>;
@@ -199,9 +200,9 @@ class Ledger : public Object {
     const bool is_used = std::ranges::any_of(round, [this](const Waiter* waiter) {
       return !waiter->call->has_ended() && !only_looks(waiter->request);
     });
-    const Task<Reply<Snapshot>> reading =
+    Task<Reply<Snapshot>> reading =
         is_used ? cell_.open(losses_ > 0 && losses_ % Cell::kLossesForPriority == 0) : cell_.look();
-    const Reply<Snapshot> snapshot = co_await reading;
+    const Reply<Snapshot> snapshot = co_await std::move(reading);
     if (!snapshot) co_return snapshot.error();
     tail_ = snapshot->tail;
     const Reply<Value> before = value_in<Value>(*snapshot);
@@ -252,8 +253,7 @@ class Ledger : public Object {
       if (!waiter->is_lessee()) continue;
       options.since = older_of(options.since, call.date.since);
       const uint64_t digest = hash64(call.id, call.date.upto.value_or(0));
-      if (digests.insert(digest).second)
-        leases.push_back({std::string(kLeaseKind) + std::to_string(digest), ""});
+      if (digests.insert(digest).second) leases.push_back({joined(kLeaseKind, digest), ""});
     }
     return cell_.write(last, std::move(value), std::move(leases), options);
   }

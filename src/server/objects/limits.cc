@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/base/json_view.h"
+#include "common/base/json_check.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
 
@@ -49,10 +49,9 @@ std::optional<Error> fault_in_id(Bytes id) {
 std::optional<Error> fault_in_value(const char* what, Bytes value) {
   if (value.size() > kMaxValueBytes)
     return too_large(text(what, " has ", value.size(), " bytes; the limit is ", kMaxValueBytes));
-  // The parser would take a zero byte for the end, and pass over a byte order mark.
-  if (value.find('\0') != Bytes::npos || value.starts_with('\xef') || !nlohmann::json::accept(value))
-    return invalid(text(what, " isn't JSON with valid Unicode text"));
-  if (json::View::of(value).levels() > kMaxValueLevels)
+  const json::Flaw flaw = json::flaw_in(value, kMaxValueLevels);
+  if (flaw == json::Flaw::kMalformed) return invalid(text(what, " isn't JSON with valid Unicode text"));
+  if (flaw == json::Flaw::kTooDeep)
     return too_large(text(what, " has more than ", kMaxValueLevels, " levels"));
   return std::nullopt;
 }

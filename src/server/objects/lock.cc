@@ -133,7 +133,7 @@ void Lock::serve_line(LockValue& value, const Round& acquirers, uint64_t next_fe
         value.fence = next_fence;
       }
       waiter->decide_by([fence = value.fence](uint64_t seq) {
-        return Answer{200, text(R"({"fence":)", fence == 0 ? seq : fence, '}')};
+        return Answer{200, joined(R"({"fence":)", fence == 0 ? seq : fence, "}")};
       });
     } else if (now() >= waiter->call->wait_until) {
       Line(value.line).leave(acquire.id);

@@ -3,15 +3,30 @@
 #include "server/objects/clearing.h"
 
 namespace metalog::objects {
+namespace {
+
+// After its last work. A caller's next call would otherwise need a new session.
+constexpr Duration kTenantsLinger = 100ms;
+
+}  // namespace
+
+Objects::Work& Objects::Tenant::work_for(Name name) {
+  auto& [its_name, work] = *works.try_emplace(std::move(name)).first;
+  work.tenant = this;
+  work.name = &its_name;
+  return work;
+}
 
 Objects::Tenant& Objects::tenant_of(const std::string& token) {
   const auto found = tenants_.find(token);
   if (found != tenants_.end()) return found->second;
   return tenants_
       .emplace(token,
-               Tenant{{options_.connect(token), timers_, lease_times_, options_.on_race,
+               Tenant{token,
+                      {options_.connect(token), timers_, lease_times_, options_.on_race,
                        options_.notary_for(token), std::bind_front(options_.connect, options_.own_token),
-                       options_.cluster_version, options_.object_terms, &turnstiles_}})
+                       options_.cluster_version, options_.object_terms, &turnstiles_},
+                      decltype(Tenant::works)(0, NameHash{options_.seed})})
       .first->second;
 }
 
@@ -23,34 +38,35 @@ CallPtr Objects::call_of(Caller& caller) {
 }
 
 template <class T>
-void Objects::with(const std::string& token, const Name& name, const auto& use, auto&&... arguments) {
-  Tenant& tenant = tenant_of(token);
-  Work& work = tenant.works[name];
-  if (!work.object) work.object = std::make_unique<T>(tenant.world, name.second, arguments...);
+void Objects::with(const std::string& token, Name name, const auto& use, auto&&... arguments) {
+  Work& work = tenant_of(token).work_for(std::move(name));
+  if (!work.object) work.object = std::make_unique<T>(work.tenant->world, work.name->second, arguments...);
   use(static_cast<T&>(*work.object));
-  if (!work.task.is_running()) work.task = supervise(token, name, work.object->run());
+  if (!work.task.is_running()) work.task = supervise(work, work.object->run());
 }
 
 Objects::Pending Objects::start_job(Caller caller, const std::function<Task<Done>(World&, CallPtr)>& job) {
-  Tenant& tenant = tenant_of(caller.token);
+  Work& work = tenant_of(caller.token).work_for({Kind::kJob, std::to_string(++jobs_)});
   const CallPtr call = call_of(caller);
-  const Name name(Kind::kJob, std::to_string(++jobs_));
-  tenant.works[name].task = supervise(caller.token, name, job(tenant.world, call));
+  work.task = supervise(work, job(work.tenant->world, call));
   return call;
 }
 
-Task<Done> Objects::supervise(std::string token, Name name, Task<Done> work) {
-  const Done done = co_await work;
-  timers_.soon([this, token = std::move(token), name = std::move(name)] {
-    const auto tenant = tenants_.find(token);
-    if (tenant == tenants_.end()) return;
-    std::map<Name, Work>& works = tenant->second.works;
-    // A new call may have had it run again.
-    if (const auto found = works.find(name); found != works.end() && !found->second.task.is_running())
-      works.erase(found);
-    if (works.empty()) tenants_.erase(tenant);
-  });
+Task<Done> Objects::supervise(Work& work, Task<Done> task) {
+  const Done done = co_await task;
+  if (!std::exchange(work.has_ended, true)) timers_.soon([this, &work] { drop_if_ended(work); });
   co_return done;
+}
+
+void Objects::drop_if_ended(Work& work) {
+  work.has_ended = false;
+  if (work.task.is_running()) return;
+  Tenant& tenant = *work.tenant;
+  tenant.works.erase(tenant.works.find(*work.name));
+  if (!tenant.works.empty()) return;
+  tenant.expiry = timers_.at(timers_.now() + kTenantsLinger, [this, &tenant] {
+    if (tenant.works.empty()) tenants_.erase(tenants_.find(tenant.token));
+  });
 }
 
 Objects::Pending Objects::get(Caller caller, std::vector<std::string> keys) {
@@ -126,7 +142,9 @@ void Objects::note_use_of_queue(const std::string& token, const std::string& nam
 
 void Objects::with_queue(const std::string& token, const std::string& name,
                          const std::function<void(Queue&)>& use) {
-  const auto on_dead_letter = [this, token, name] { note_use_of_queue(token, dead_letters_of(name)); };
+  const auto on_dead_letter = [this, &tenant = tenant_of(token)](const std::string& queue) {
+    note_use_of_queue(tenant.token, dead_letters_of(queue));
+  };
   with<Queue>(token, {Kind::kQueue, name}, use, *options_.queue_sizes, on_dead_letter);
 }
 

@@ -2,6 +2,8 @@
 // own token, and has no sockets or clocks of its own.
 #pragma once
 
+#include <unordered_map>
+
 #include "server/objects/dead_letters.h"
 #include "server/objects/key.h"
 #include "server/objects/lock.h"
@@ -14,7 +16,7 @@ namespace metalog::objects {
 struct ObjectsOptions {
   Clock clock;
   uint64_t seed = 0;  // No two may share it.
-  // The log is kept for as long as the token has work.
+  // The log is kept for as long as the token has work, and a moment more.
   std::function<std::shared_ptr<Log>(const std::string& token)> connect;
   // As in World.
   std::function<void(const std::string& tag)> on_race = [](const std::string& /*tag*/) {};
@@ -77,14 +79,27 @@ class Objects {
   enum class Kind { kKey, kQueue, kGauge, kLetters, kLock, kPosition, kJob };
   using Name = std::pair<Kind, std::string>;
 
+  struct NameHash {
+    size_t operator()(const Name& name) const { return hash64(name.second, seed); }
+    uint64_t seed = 0;
+  };
+
+  struct Tenant;
   // An object, or a job for one call.
   struct Work {
+    Tenant* tenant = nullptr;
+    const Name* name = nullptr;
     std::unique_ptr<Object> object;
     Task<Done> task;
+    bool has_ended = false;  // It is about to be dropped, unless a call has it run again.
   };
   struct Tenant {
+    Work& work_for(Name name);
+
+    const std::string token;
     World world;
-    std::map<Name, Work> works{};
+    std::unordered_map<Name, Work, NameHash> works;
+    Timers::Timer expiry{};
   };
 
   Tenant& tenant_of(const std::string& token);
@@ -94,16 +109,17 @@ class Objects {
   Key* key_awaiting(const std::string& token, const Commit& commit);
   // Finds or makes the object, and runs it after `use` has had it.
   template <class T>
-  void with(const std::string& token, const Name& name, const auto& use, auto&&... arguments);
+  void with(const std::string& token, Name name, const auto& use, auto&&... arguments);
   void with_queue(const std::string& token, const std::string& name, const std::function<void(Queue&)>& use);
   Pending start_job(Caller caller, const std::function<Task<Done>(World&, CallPtr)>& job);
-  Task<Done> supervise(std::string token, Name name, Task<Done> work);
+  Task<Done> supervise(Work& work, Task<Done> task);
+  void drop_if_ended(Work& work);
 
   const ObjectsOptions options_;
   Timers timers_;
   LeaseTimes lease_times_;
   Turnstiles turnstiles_{timers_};
-  std::map<std::string, Tenant> tenants_;  // By token. Each has work.
+  std::map<std::string, Tenant> tenants_;  // By token. Each has work, or has just had some.
   uint64_t jobs_ = 0;
   std::unique_ptr<World> engines_world_;
   std::unique_ptr<QueueGauges> gauges_;

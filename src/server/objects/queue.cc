@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "common/base/joined.h"
 #include "common/base/json_view.h"
 #include "common/wire/record.h"
 #include "server/objects/parking.h"
@@ -59,7 +60,7 @@ std::optional<Receipt> Receipt::parse(Bytes text) {
   return receipt.text() == text && receipt.delivery > 0 ? std::optional(receipt) : std::nullopt;
 }
 
-std::string Receipt::text() const { return std::to_string(seq) + "-" + std::to_string(delivery); }
+std::string Receipt::text() const { return joined(seq, "-", delivery); }
 
 void Queue::take_back(const Answer& answer) {
   json::View::of(answer.body)["jobs"].for_each_element([&](const json::View& job) {
@@ -120,10 +121,10 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
     const Reply<Done> arranged = co_await arrange_parked_jobs(value, wanted > 0);
     if (!arranged) co_return arranged;
   }
-  const Reply<Items::Found> ready = co_await find_ready(value, wanted);
+  Reply<Items::Found> ready = co_await find_ready(value, wanted);
   if (!ready) co_return ready.error();
   read_upto_ = ready->read_upto == UINT64_MAX ? 0 : ready->read_upto;
-  deliver(value, *ready, round);
+  deliver(value, take_value(ready), round);
   co_return Done();
 }
 
@@ -190,11 +191,11 @@ Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {
   searches.reserve(value.lanes.size());
   for (Lane& lane : value.lanes) searches.push_back(items_.find_ready(lane, wanted));
   for (size_t index = 0; index < searches.size(); ++index) {
-    const Reply<Items::Found> found = co_await searches[index];
+    Reply<Items::Found> found = co_await std::move(searches[index]);
     if (!found) co_return found;
     if (value.lanes[index].room() > 0) ready.read_upto = std::min(ready.read_upto, found->read_upto);
-    ready.items.insert(found->items.begin(), found->items.end());
     ready.has_more |= found->has_more;
+    ready.items.merge(take_value(found).items);
   }
   const Reply<bool> has_split = co_await split_a_full_lane(value);
   if (!has_split) co_return has_split.error();
@@ -220,7 +221,7 @@ Task<Reply<bool>> Queue::split_a_full_lane(QueueLanes& value) {
 Task<Done> Queue::bury(QueueLanes value) {
   const auto on_buried = [this](uint64_t seq) {
     buried_.insert(seq);
-    on_dead_letter_();
+    on_dead_letter_(cell_.tag());
     note_news();
   };
   std::vector<Task<bool>> burials;
@@ -264,10 +265,12 @@ void Queue::deliver(QueueLanes& value, Items::Found ready, const Round& round) {
              attempt >= take->attempts,
              0,
              static_cast<uint64_t>(take->lease.count())};
-      body += text(count == 0 ? "" : ",", R"({"receipt":")", Receipt{item.seq, delivery}.text(),
-                   R"(","attempt":)", attempt, ',', json_of_job(item), '}');
+      append_all(body, {count == 0 ? "" : ",", R"({"receipt":")", Receipt{item.seq, delivery}.text(),
+                        R"(","attempt":)", attempt, ","});
+      append_job(body, item);
+      body += '}';
     }
-    waiter->decide(Answer{200, body + "]}"});
+    waiter->decide(Answer{200, std::move(body += "]}")});
   }
   if (ready.has_more) note_news();
 }

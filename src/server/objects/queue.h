@@ -39,7 +39,8 @@ struct Settle {
 
 class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
  public:
-  Queue(World& world, const std::string& name, QueueSizes& sizes, std::function<void()> on_dead_letter)
+  Queue(World& world, const std::string& name, QueueSizes& sizes,
+        std::function<void(const std::string& queue)> on_dead_letter)
       : Ledger(world, kQueueKind, name),
         items_(world, name),
         last_value_(sizes.last_value_of(name)),
@@ -77,7 +78,7 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
 
   Items items_;
   const std::shared_ptr<LastValue> last_value_;
-  const std::function<void()> on_dead_letter_;
+  const std::function<void(const std::string& queue)> on_dead_letter_;
   const std::shared_ptr<Expiries> expiries_;
   std::set<uint64_t> buried_;  // Jobs that the value still has as dying.
   bool has_unburied_ = false;

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "client/json/answers.h"
+#include "common/base/joined.h"
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
@@ -12,12 +13,12 @@
 namespace metalog::objects {
 namespace {
 
-State state_of(const json::View& object) {
-  return {object["version"].count(), std::string(object["state"].spelling())};
+State state_of(const json::View& version, const json::View& state) {
+  return {version.count(), std::string(state.spelling())};
 }
 
 std::string members_of(const State& state) {
-  return R"("version":)" + std::to_string(state.version) + R"(,"state":)" + state.json;
+  return joined(R"("version":)", state.version, R"(,"state":)", state.json);
 }
 
 std::optional<Error> fault_in(const Operation& operation) {
@@ -26,8 +27,9 @@ std::optional<Error> fault_in(const Operation& operation) {
   return fault_in_value("the answer", operation.answer);
 }
 
-Operation operation_of(std::string id, const json::View& object) {
-  return {std::move(id), std::string(object["op"].spelling()), std::string(object["answer"].spelling())};
+Operation operation_in(Bytes object) {
+  const auto [id, op, answer] = json::members_of(object, "id", "op", "answer");
+  return {id.text(), std::string(op.spelling()), std::string(answer.spelling())};
 }
 
 }  // namespace
@@ -38,25 +40,23 @@ std::optional<Turn> Turn::parse(Bytes text) {
   if (at != text.end() && *at == '.') at = std::from_chars(at + 1, text.end(), turn.since.emplace()).ptr;
   while (at != text.end() && turn.lasts.size() < kMaxKeys)
     at = std::from_chars(at + 1, text.end(), turn.lasts.emplace_back()).ptr;
-  return turn.text() == text ? std::optional(turn) : std::nullopt;
+  return turn.text() == text ? std::optional(std::move(turn)) : std::nullopt;
 }
 
 std::string Turn::text() const {
-  std::string out = std::to_string(reservation);
-  if (since) (out += '.') += std::to_string(*since);
-  for (const uint64_t last : lasts) (out += '-') += std::to_string(last);
+  std::string out = since ? joined(reservation, ".", *since) : joined(reservation);
+  for (const uint64_t last : lasts) append_all(out, {"-", last});
   return out;
 }
 
 std::optional<Error> Commit::fill(Bytes body) {
-  const json::View whole = json::View::of(body);
+  const auto [given_states, given_operations] = json::members_of(body, "states", "operations");
   // One more than the limit is enough to refuse it.
-  const bool has_states = whole["states"].for_each_element([&](const json::View& state) {
+  const bool has_states = given_states.for_each_element([&](const json::View& state) {
     if (states.size() <= kMaxKeys) states.emplace_back(state.spelling());
   });
-  const bool has_operations = whole["operations"].for_each_element([&](const json::View& object) {
-    if (operations.size() <= kMaxTurnOperations)
-      operations.push_back(operation_of(object["id"].text(), object));
+  const bool has_operations = given_operations.for_each_element([&](const json::View& object) {
+    if (operations.size() <= kMaxTurnOperations) operations.push_back(operation_in(object.spelling()));
   });
   if (!has_states || !has_operations)
     return invalid(R"(the body must be JSON with the lists "states" and "operations")");
@@ -78,12 +78,12 @@ Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
   KeyState key{cell.tag(), snapshot.last};
   key.is_lost = snapshot.is_lost;
   if (snapshot.value.empty()) return key;
-  const json::View value = json::View::of(snapshot.value);
-  key.state = state_of(value);
-  if (const json::View offered = value["offer"]; offered.exists()) {
+  const auto [version, state, offered] = json::members_of(snapshot.value, "version", "state", "offer");
+  key.state = state_of(version, state);
+  if (offered.exists()) {
     Offer offer{{offered["home"].text(), offered["mark"].text()},
                 offered["home_last"].count(),
-                state_of(offered),
+                state_of(offered["version"], offered["state"]),
                 offered["stamp"].text()};
     // The key may have lost an earlier offer to a trim, and that one's mark may still come.
     const auto commits = [&](const Mark& mark) {
@@ -100,7 +100,7 @@ Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
 }
 
 std::string value_of(const State& state, const Offer* offer) {
-  if (offer == nullptr) return "{" + members_of(state) + "}";
+  if (offer == nullptr) return joined(R"({"version":)", state.version, R"(,"state":)", state.json, "}");
   return text('{', members_of(state), R"(,"offer":{"home":)", json::quoted(offer->mark.home), R"(,"mark":)",
               json::quoted(offer->mark.id), R"(,"home_last":)", offer->home_last,
               offer->stamp.empty() ? "" : R"(,"stamp":)" + json::quoted(offer->stamp), ',',
@@ -112,7 +112,7 @@ std::vector<Companion> records_of(const std::vector<Operation>& operations) {
   records.reserve(operations.size() + 2);
   for (const Operation& done : operations)
     records.push_back(
-        {std::string(kOperationKind) + done.id, R"({"op":)" + done.op + R"(,"answer":)" + done.answer + "}"});
+        {joined(kOperationKind, done.id), joined(R"({"op":)", done.op, R"(,"answer":)", done.answer, "}")});
   return records;
 }
 
@@ -120,7 +120,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool asks_priority) {
   for (;;) {
     const Reply<Snapshot> snapshot = co_await cell.open(std::exchange(asks_priority, false));
     if (!snapshot) co_return snapshot.error();
-    const Reply<KeyState> key = state_in(cell, *snapshot);
+    Reply<KeyState> key = state_in(cell, *snapshot);
     if (!key || !key->open_offer) co_return key;
     const Reply<bool> changed = co_await cell.await_change(key->last, kCourtesy);
     if (!changed) co_return changed.error();
@@ -138,7 +138,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool asks_priority) {
 }
 
 Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> after, uint64_t& floor) {
-  const std::string record_id = std::string(kOperationKind) + id;
+  const std::string record_id = joined(kOperationKind, id);
   for (uint64_t from = after.value_or(floor);;) {
     client::Read read = client::Read::by_id(cell.tag(), record_id);
     read.after = from;
@@ -149,7 +149,8 @@ Task<Reply<Search>> search(Cell& cell, std::string id, std::optional<uint64_t> a
     }
     if (!page) co_return page.error();
     if (!page->empty()) {
-      Operation applied = operation_of(std::move(id), json::View::of(page->begin()->data));
+      Operation applied = operation_in(page->begin()->data);
+      applied.id = std::move(id);
       if (fault_in(applied)) co_return invalid(text("record ", page->begin()->seq, " isn't an operation"));
       co_return Search{std::move(applied), page->begin()->seq};
     }
@@ -181,7 +182,7 @@ Error failure_of(const Commit& commit, const Error& error, uint64_t last) {
 }
 
 Reply<Answer> answer_to_repeat(Bytes op, const Operation& applied) {
-  if (is_same_value(op, applied.op)) return Answer{200, R"({"answer":)" + applied.answer + "}"};
+  if (is_same_value(op, applied.op)) return Answer{200, joined(R"({"answer":)", applied.answer, "}")};
   return Error{.code = ErrorCode::kIdReused, .message = "the key has had another operation with this ID"};
 }
 
@@ -200,25 +201,29 @@ void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& 
 
 Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,
                         std::span<const Operation* const> operations) {
-  std::string body = R"({"turn":")" + turn.text() + "\",";
-  if (date.since) body += R"("since":)" + std::to_string(*date.since) + ",";
-  body += json_of(keys) + R"(,"operations":[)";
+  constexpr size_t kUsualFrameBytes = 160;
+  std::string body;
+  body.reserve(kUsualFrameBytes + keys[0].key.size() + keys[0].state.json.size() + operations[0]->op.size());
+  append_all(body, {R"({"turn":")", turn.text(), "\","});
+  if (date.since) append_all(body, {R"("since":)", *date.since, ","});
+  append_states(body, keys);
+  body += R"(,"operations":[)";
   for (const Operation* operation : operations) {
     body += body.ends_with('[') ? R"({"id":)" : R"(,{"id":)";
     json::append_string(body, operation->id);
     body.append(R"(,"op":)").append(operation->op).append("}");
   }
-  return {202, body + "]}"};
+  return {202, std::move(body += "]}")};
 }
 
-std::string json_of(std::span<const KeyState> keys) {
-  std::string out = R"("states":[)";
+void append_states(std::string& out, std::span<const KeyState> keys) {
+  out += R"("states":[)";
   for (const KeyState& key : keys) {
     out += out.ends_with('[') ? R"({"key":)" : R"(,{"key":)";
     json::append_string(out, key.key);
-    out.append(",").append(members_of(key.state)).append("}");
+    append_all(out, {R"(,"version":)", key.state.version, R"(,"state":)", key.state.json, "}"});
   }
-  return out + "]";
+  out += ']';
 }
 
 }  // namespace metalog::objects

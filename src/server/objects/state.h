@@ -44,6 +44,7 @@ struct Turn {
   static constexpr uint64_t kShared = 2;
 
   static std::optional<Turn> parse(Bytes text);
+  bool operator==(const Turn&) const = default;
   std::string text() const;
 
   uint64_t reservation = 0;  // Unless it is zero, an engine keeps the key's other callers waiting for it.
@@ -90,7 +91,7 @@ std::optional<Error> refuse_older(uint64_t version, const KeyState& key);
 void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& operation);
 Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,
                         std::span<const Operation* const> operations);
-// The member "states".
-std::string json_of(std::span<const KeyState> keys);
+// Adds the member "states".
+void append_states(std::string& out, std::span<const KeyState> keys);
 
 }  // namespace metalog::objects

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <coroutine>
+#include <cstdint>
 #include <exception>
 #include <functional>
 #include <memory>
@@ -11,6 +12,9 @@
 #include <utility>
 
 namespace metalog::objects {
+
+void* take_frame(size_t size_bytes);
+void give_back_frame(void* frame, size_t size_bytes);
 
 // It begins at once, so several that are started before any is awaited run together. Destroying it ends the
 // work where it stands. What it was given by reference must outlive it.
@@ -25,10 +29,15 @@ class [[nodiscard]] Task {
       std::coroutine_handle<> await_suspend(Handle ended) const noexcept { return ended.promise().waiter; }
     };
 
+    // NOLINTNEXTLINE(misc-new-delete-overloads): a frame's size is needed to give it back.
+    static void* operator new(size_t size_bytes) { return take_frame(size_bytes); }
+    static void operator delete(void* frame, size_t size_bytes) { give_back_frame(frame, size_bytes); }
+
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_never initial_suspend() const { return {}; }
     ResumeWaiter final_suspend() const noexcept { return {}; }
-    void return_value(T value) { result.emplace(std::move(value)); }
+    void return_value(T&& value) { result.emplace(std::move(value)); }
+    void return_value(const T& value) { result.emplace(value); }
     void unhandled_exception() const { std::terminate(); }
 
     std::optional<T> result;
@@ -43,6 +52,10 @@ class [[nodiscard]] Task {
     Handle task;
   };
 
+  struct LastAwaiter : Awaiter {
+    T await_resume() const { return std::move(this->task.promise().result).value(); }
+  };
+
   Task() = default;
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
   Task& operator=(Task&& other) noexcept {
@@ -54,7 +67,8 @@ class [[nodiscard]] Task {
   }
 
   bool is_running() const { return handle_ && !handle_.done(); }
-  Awaiter operator co_await() const { return {handle_}; }
+  Awaiter operator co_await() const& { return {handle_}; }
+  LastAwaiter operator co_await() && { return {{handle_}}; }
 
  private:
   explicit Task(Handle handle) : handle_(handle) {}
@@ -65,26 +79,54 @@ class [[nodiscard]] Task {
 // The result of a task that has none.
 struct Done {};
 
+// A task's wait for a callback. What refers to it is small enough for a std::function to hold without an
+// allocation, and may outlive it.
+class Wait {
+ public:
+  struct Slot {
+    uint64_t uses = 0;
+    Wait* wait = nullptr;
+    Slot* next_free = nullptr;
+  };
+  struct Reference {
+    Wait* get() const { return slot->uses == use ? slot->wait : nullptr; }
+
+    const Slot* slot;
+    uint64_t use;
+  };
+
+  Wait();
+  Wait(const Wait&) = delete;
+  Wait& operator=(const Wait&) = delete;
+  ~Wait();
+
+  Reference reference() const { return {slot_, slot_->uses}; }
+
+  std::coroutine_handle<> waiter;
+
+ private:
+  Slot* const slot_;
+};
+
 // Awaits the callback that `start` is given. That must come later, and does nothing once the task is gone.
 template <class T, class Start>
 Task<T> from_callback(Start start) {
-  struct Slot {
-    std::coroutine_handle<> waiter;
-    std::optional<T> result;
+  struct Arrival : Wait {
+    T* result = nullptr;  // The callback's, which lasts while this task runs on.
   };
   struct Park : std::suspend_always {
-    void await_suspend(std::coroutine_handle<> waiter) const { slot->waiter = waiter; }
-    Slot* slot;
+    void await_suspend(std::coroutine_handle<> waiter) const { wait->waiter = waiter; }
+    Wait* wait;
   };
-  const auto slot = std::make_shared<Slot>();
-  start([weak = std::weak_ptr(slot)](T result) {
-    const std::shared_ptr<Slot> alive = weak.lock();
-    if (!alive) return;
-    alive->result.emplace(std::move(result));
+  Arrival arrival;
+  start([reference = arrival.reference()](T result) {
+    auto* const alive = static_cast<Arrival*>(reference.get());
+    if (alive == nullptr) return;
+    alive->result = &result;
     alive->waiter.resume();
   });
-  co_await Park{{}, slot.get()};
-  co_return std::move(slot->result).value();
+  co_await Park{{}, &arrival};
+  co_return std::move(*arrival.result);
 }
 
 }  // namespace metalog::objects

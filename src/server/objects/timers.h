@@ -1,9 +1,10 @@
 // The time and chance that one thread's objects live by.
 #pragma once
 
+#include <deque>
 #include <functional>
-#include <map>
 #include <memory>
+#include <vector>
 
 #include "common/base/random.h"
 
@@ -18,9 +19,14 @@ struct Clock {
 };
 
 class Timers {
-  using Place = std::pair<Time, uint64_t>;
+  struct Place {
+    auto operator<=>(const Place&) const = default;
+
+    uint64_t order = 0;
+    size_t slot = 0;
+  };
   struct Cancel {
-    void operator()(Timers* timers) const { timers->due_.erase(place); }
+    void operator()(Timers* timers) const { timers->take(place); }
     Place place;
   };
 
@@ -29,6 +35,9 @@ class Timers {
   using Timer = std::unique_ptr<Timers, Cancel>;
 
   Timers(Clock clock, uint64_t seed) : random(seed), clock_(std::move(clock)) {}
+  Timers(const Timers&) = delete;
+  Timers& operator=(const Timers&) = delete;
+  ~Timers();
 
   Time now() const { return clock_.now(); }
   uint64_t unix_ms() const { return clock_.unix_ms(); }
@@ -42,24 +51,38 @@ class Timers {
   void soon(std::function<void()> work) { add(Time(), std::move(work)); }
 
   // Returns when it should be called again.
-  Time poll() {
-    asked_ = Time();
-    const Time began = now();
-    while (!due_.empty() && due_.begin()->first.first <= began) due_.extract(due_.begin()).mapped()();
-    return asked_ = due_.empty() ? kNever : due_.begin()->first.first;
-  }
+  Time poll();
 
   Random random;
 
  private:
-  Place add(Time time, std::function<void()> ring) {
-    due_.emplace(Place(time, ++added_), std::move(ring));
-    if (time < asked_) clock_.wake_at(asked_ = time);
-    return {time, added_};
+  static constexpr size_t kLeastSwept = 256;
+
+  struct Slot {
+    uint64_t order = 0;  // Zero while it is free.
+    std::function<void()> ring;
+  };
+  struct Due {
+    auto operator<=>(const Due&) const = default;
+
+    Time time;
+    Place place;
+  };
+
+  Place add(Time time, std::function<void()> ring);
+  bool is_set(Place place) const {
+    return place.slot < slots_.size() && slots_[place.slot].order == place.order;
   }
+  // Null if it has rung, or was cancelled.
+  std::function<void()> take(Place place);
+  void sweep();
 
   const Clock clock_;
-  std::map<Place, std::function<void()>> due_;
+  std::vector<Slot> slots_;
+  std::vector<size_t> free_slots_;
+  // Nearly all timers are cancelled. Those stay in these two until their turn, or a sweep.
+  std::deque<Place> soon_;
+  std::vector<Due> later_;  // A heap.
   uint64_t added_ = 0;
   Time asked_ = kNever;
 };

@@ -29,6 +29,12 @@ std::string operation_for(const std::vector<std::string>& keys) {
   return out + "]";
 }
 
+Answer answer_with(const KeyStates& keys) {
+  std::string body = "{";
+  append_states(body, keys);
+  return {200, std::move(body += '}')};
+}
+
 Task<Reply<KeyState>> look_at(Cell& cell, std::optional<uint64_t> upto) {
   const Reply<Snapshot> snapshot = co_await cell.look(upto);
   if (!snapshot) co_return snapshot.error();
@@ -60,10 +66,10 @@ Task<Reply<KeyStates>> for_all(size_t count, Get get) {
   std::vector<Task<Reply<KeyState>>> tasks;
   while (tasks.size() < count) tasks.push_back(get(tasks.size()));
   KeyStates keys;
-  for (const Task<Reply<KeyState>>& task : tasks) {
-    const Reply<KeyState> key = co_await task;
+  for (Task<Reply<KeyState>>& task : tasks) {
+    Reply<KeyState> key = co_await std::move(task);
     if (!key) co_return key.error();
-    keys.push_back(*key);
+    keys.push_back(take_value(key));
   }
   co_return keys;
 }
@@ -157,7 +163,7 @@ Task<Done> get_states(World& world, std::vector<std::string> keys, CallPtr call)
       for (const KeyState& key : *states) {
         if (key.is_lost && upto) lost.insert(key.key);
       }
-      if (lost.size() == known) call->answer(Answer{200, "{" + json_of(*states) + "}"});
+      if (lost.size() == known) call->answer(answer_with(*states));
     } else if (!failed_with(states, ErrorCode::kTrimmed)) {
       call->fail(states.error());
     }

@@ -14,7 +14,8 @@ bool is_repeat(const Reply<client::Appended>& verdict) {
 Task<Reply<client::Page>> World::read(const client::Read& read) const {
   using Result = Reply<client::Page>;
   return from_callback<Result>([&](const auto& done) {
-    log->read(read, [done](const Result& page) { done(page ? Result(page->owned()) : page); });
+    log->read(read,
+              [done](const Result& page) { done(page && !page->empty() ? Result(page->owned()) : page); });
   });
 }
 

@@ -61,7 +61,7 @@ class Loop {
   };
   struct CallOutcome {
     BootId boot{};
-    Buffer message;
+    Buffer messages;
   };
   using Letter =
       std::variant<PeerArrival, ClientArrival, Crowded, DialOutcome, CallOutcome, std::promise<Health>, Stop>;
@@ -77,6 +77,9 @@ class Loop {
   Dialer& dialer_;
   Workspace space_;
   Mailbox<Letter> mailbox_;
+  const Asker::TakeAnswers take_answers_ = [this](BootId boot, Buffer messages) {
+    mailbox_.post(CallOutcome{boot, std::move(messages)});
+  };
   std::atomic<bool> booted_ = false;
   std::atomic<size_t> clients_ = 0;
   uint64_t boots_ = 0;
