@@ -1,6 +1,7 @@
 """One machine of a run: its share of the configuration, its nodes, and what they have used."""
 
 import argparse
+import contextlib
 import hashlib
 import os
 import re
@@ -121,6 +122,10 @@ class Machine:
     def hosts_with(self, role: str) -> list[str]:
         return list(dict.fromkeys(node.host for node in self.all_nodes if node.role == role))
 
+    def other_hosts(self) -> list[str]:
+        """Or this one, if it is alone."""
+        return sorted({node.host for node in self.all_nodes} - {self.host}) or [self.host]
+
     def of_role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 
@@ -201,16 +206,38 @@ class Machine:
         sums: dict[str, float] = defaultdict(float)
         for name, value in re.findall(r"(?m)^(\w+)(?:\{.*\})? (\S+)$", self._get(node, "/metrics") or ""):
             sums[name.removeprefix("metalog_")] += float(value)
+            sums["loops"] += name == "metalog_loop_turns_total"
+        if sums and node.process:
+            sums["loop_runnable_seconds_total"] = scheduled_seconds(node.process, f"{node.name}/")[1]
         return dict(sums)
 
 
-def whole_machine_counters() -> dict[str, float]:
+def scheduled_seconds(process: subprocess.Popen[bytes], thread_prefix: str = "") -> tuple[float, float]:
+    """How long those of its threads have run, and have waited for a core."""
+    running_ns = waiting_ns = 0
+    with contextlib.suppress(OSError):  # It may end meanwhile.
+        for thread in Path(f"/proc/{process.pid}/task").iterdir():
+            if (thread / "comm").read_text().startswith(thread_prefix):
+                ran, waited, _ = map(int, (thread / "schedstat").read_text().split())
+                running_ns, waiting_ns = running_ns + ran, waiting_ns + waited
+    return running_ns / 1e9, waiting_ns / 1e9
+
+
+def _disk_counters(folder: Path) -> dict[str, float]:
+    """They are zero if the folder isn't on a block device."""
+    device = folder.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    counts = list(map(int, path.read_text().split())) if path.exists() else [0] * 10
+    return {"disk_bytes_total": 512 * (counts[2] + counts[6]), "disk_busy_seconds_total": counts[9] / 1000}
+
+
+def whole_machine_counters(folder: Path) -> dict[str, float]:
     """They include what no node is charged for, such as the work of the network."""
     user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     names, values = (line.split() for line in re.findall(r"(?m)^Tcp:.*", Path("/proc/net/snmp").read_text()))
     tcp = dict(zip(names, values, strict=True))
     tick = os.sysconf("SC_CLK_TCK")
-    return {
+    return _disk_counters(folder) | {
         "busy_seconds_total": (user + nice + system + irq + softirq) / tick,
         "stolen_seconds_total": steal / tick,
         "sent_packets_total": float(tcp["OutSegs"]),

@@ -9,7 +9,8 @@ from pathlib import Path
 
 from bounds import FLOOD_TIMES_PEAK, UNMOVED, Json, Trouble, Verdict
 from machine import SLOWED_BY, Machine
-from ways import Passings, add_events, describe_ways
+from time_table import describe_time
+from ways import Passings, add_events, describe_ways, mean_legs_ms
 
 _TRACED_S = 4  # The busiest nodes keep little more.
 
@@ -31,7 +32,7 @@ def _sum_by(usages: list[Json], key: str) -> Json:
 def _round_trips_under_load(machines: list[Json]) -> Json:
     samples: dict[str, list[float]] = defaultdict(list)
     for machine in machines:
-        samples[machine["roles"]] += machine["echoes"]
+        samples[machine["roles"]] += [ms for to_one in machine["echoes"].values() for ms in to_one]
     quantiles = {roles: statistics.quantiles(ms, n=100) for roles, ms in samples.items() if len(ms) > 1}
     return {roles: {"p50": round(ms[49], 1), "p99": round(ms[98], 1)} for roles, ms in quantiles.items()}
 
@@ -44,13 +45,25 @@ def _merge_loads(machine: Machine, gathered: Path) -> Json:
     return loads
 
 
-def _trace_ways(gathered: Path) -> list[str]:
+def _by_host(machine: Machine, gathered: Path) -> Json:
+    hosts = {}
+    for path in sorted(gathered.glob("*/part.json")):
+        part = json.loads(path.read_text())
+        host = hosts[path.parent.name] = part["machine"] | {"nodes": part["nodes"]}
+        if (result := path.with_name("steps.result")).exists():
+            load = json.loads(machine.ask("bench", "--json", "merge", str(result)).stdout)
+            host |= {"steps": load["steps"], "step_ms": load["step_ms"]["mean"], "timeline": load["timeline"]}
+    return hosts
+
+
+def _passings(gathered: Path) -> Passings:
     passings: Passings = {}
     for path in gathered.glob("*/part.json"):
         part = json.loads(path.read_text())
         trace = path.with_name("trace").read_text()
-        add_events(passings, trace, 1000 * part["behind_s"], since_ms=1000 * (part["end_s"] - _TRACED_S))
-    return describe_ways(passings)
+        since_ms = 1000 * (part["end_s"] - _TRACED_S)
+        add_events(passings, trace, path.parent.name, 1000 * part["behind_s"], since_ms)
+    return passings
 
 
 def _judge(report: Json, what: str, steps: Trouble) -> list[Verdict]:
@@ -100,6 +113,7 @@ def make_report(machine: Machine, gathered: Path) -> Json:
     notes = {
         name: max(part["notes"].get(name, 0) for part in parts) for part in parts for name in part["notes"]
     }
+    passings = _passings(gathered)
     report = {
         "arguments": {
             key: value for key, value in vars(machine.arguments).items() if not isinstance(value, Path)
@@ -114,7 +128,10 @@ def make_report(machine: Machine, gathered: Path) -> Json:
         "left_out": parts[0]["left_out"],
         "notes": notes,
         "failures": [failure for part in parts for failure in part["failures"]],
-        "ways": _trace_ways(gathered),
+        "ways": describe_ways(passings),
+        "mean_leg_ms": mean_legs_ms(passings),
+        "skeleton": parts[0]["skeleton"],
+        "hosts": _by_host(machine, gathered),
         "loads": _merge_loads(machine, gathered),
         "roles": _sum_by([usage for part in parts for usage in part["nodes"]], "role"),
         "machines": _sum_by([part["machine"] for part in parts], "roles"),
@@ -207,6 +224,8 @@ def describe(report: Json) -> str:
     for name, load in report["loads"].items():
         lines += _load_lines(name, load)
     lines += _cpu_lines(report) + report["ways"]
+    if report["arguments"]["scenario"] == "calm" and not report["failures"]:
+        lines += describe_time(report)
     lines.append(f"round trips under load, in ms, from: {report['loaded_round_trip_ms']}")
     lines.append(_traffic_line(report))
     lines += [f"{name}: {value:.2f}" for name, value in report["notes"].items()]

@@ -12,20 +12,23 @@ import re
 import shutil
 import signal
 import statistics
+import subprocess
 import sys
 import tarfile
 import threading
 import time
 from pathlib import Path
 
+import skeleton
 from bounds import Json
-from echo import answer_echoes, round_trips_ms
-from machine import SLOWED_BY, Machine, wait_until, whole_machine_counters
+from machine import SLOWED_BY, Machine, scheduled_seconds, wait_until, whole_machine_counters
 from meeting import Clock, Meeting
+from probes import answer_echoes, fixed_work_ms, round_trips_ms, syncs_ms
 from report import describe, make_report
 from scenarios import SCENARIOS, Run
 
 _MEETING_PORT = 7299
+_PROBE_S = 1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -56,22 +59,53 @@ def parse_arguments() -> argparse.Namespace:
     add("--trim", type=float, default=8, help="seconds of the log to keep")
     add("--history-sample", type=int, default=0, metavar="N", help="checks the history of one tag in N")
     add("--bench", default="", help="more options for `metalog bench`")
+    add("--skeleton", metavar="'BINARY OPTIONS'", help="runs it first, on the same machines")
     arguments = parser.parse_args()
     if arguments.scenario == "paused-shard" and not arguments.own_shard:
         parser.error("paused-shard needs --own-shard")
     return arguments
 
 
-def bring_up(machine: Machine, meeting: Meeting) -> None:
+def run_skeleton(machine: Machine, meeting: Meeting) -> str:
+    """Where there are no relays, each host with engines stands for a rack."""
+    binary, *options = machine.arguments.skeleton.split()
+    by_role = {role: machine.hosts_with(role) for role in ("sequencer", "storage")}
+    by_role["relay"] = machine.hosts_with("relay") or machine.hosts_with("engine")
+    commands = skeleton.commands(
+        by_role, Path(binary), [f"functions={machine.arguments.functions}", *options]
+    )
+    nodes = [
+        subprocess.Popen(command, shell=True, stdout=subprocess.PIPE, text=True)
+        for host, command in commands
+        if host == machine.host
+    ]
+    return skeleton.summarize(meeting.share("".join(node.communicate()[0] for node in nodes)))
+
+
+def probe_hardware(machine: Machine, meeting: Meeting) -> Json:
+    """It comes before the nodes start."""
+    has_disk = machine.of_role("storage") or machine.of_role("sequencer")
+    found: Json = {"idle_echoes": round_trips_ms(machine.other_hosts(), time.time() + _PROBE_S)}
+    meeting.share(None)
+    found |= {"syncs": syncs_ms(machine.folder) if has_disk else [], "fixed_work_ms": fixed_work_ms()}
+    meeting.share(None)
+    return found
+
+
+def bring_up(machine: Machine, meeting: Meeting) -> float:
+    """Returns how long this machine's nodes took."""
+    began = time.time()
     for node in machine.nodes:
         machine.start(node)
     wait_until("the nodes are healthy", lambda: all(map(machine.is_healthy, machine.nodes)))
+    took_s = time.time() - began
     if meeting.is_chair:
         status = ["status", "--check", "--endpoint", machine.endpoint_of(machine.of_role("engine")[0])]
         try:
             wait_until("all is well", lambda: machine.ask(*status).returncode == 0)
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {machine.ask(*status).stderr.strip()}") from None
+    return took_s
 
 
 class Usage(threading.Thread):
@@ -87,19 +121,14 @@ class Usage(threading.Thread):
     def _sample(self, second: float) -> list[tuple[float, dict[str, float]]]:
         self._run.at(second)
         machine = self._run.machine
-        return [(time.time(), whole_machine_counters())] + [
-            (time.time(), machine.metrics(n)) for n in machine.nodes
-        ]
+        generators_s = sum(scheduled_seconds(load)[0] for load in list(self._run.loads.values()))
+        whole = whole_machine_counters(machine.folder) | {"generator_seconds_total": generators_s}
+        return [(time.time(), whole)] + [(time.time(), machine.metrics(n)) for n in machine.nodes]
 
     def run(self) -> None:
         machine = self._run.machine
         first = self._sample(-0.5)
-        others = [
-            host
-            for host in machine.hosts_with("relay") or machine.hosts_with("storage")
-            if host != machine.host
-        ]
-        echoes = round_trips_ms(others or [machine.host], self._run.begin + machine.arguments.seconds - 0.6)
+        echoes = round_trips_ms(machine.other_hosts(), self._run.begin + machine.arguments.seconds - 0.6)
         last = self._sample(machine.arguments.seconds - 0.5)
         self.trace = "".join(machine.trace(node) for node in machine.nodes)
         whole, *rates = (
@@ -157,7 +186,9 @@ def correct_histories(machine: Machine, before: Clock, after: Clock) -> float:
 
 def perform(machine: Machine, meeting: Meeting) -> None:
     arguments = machine.arguments
-    bring_up(machine, meeting)
+    yardstick = run_skeleton(machine, meeting) if arguments.skeleton else ""
+    hardware = probe_hardware(machine, meeting) if arguments.scenario == "calm" else {}
+    hardware["started_in_s"] = bring_up(machine, meeting)
     meeting.share(None)
     clock = meeting.compare_clocks()
     round_trip_ms = round(1000 * statistics.median(meeting.share(clock.round_trip_s)), 2)
@@ -183,7 +214,7 @@ def perform(machine: Machine, meeting: Meeting) -> None:
     part: Json = {"cores": os.cpu_count(), "round_trip_s": clock.round_trip_s, "clock_error_s": clock_error_s}
     part |= {"behind_s": clock_after.behind_s, "end_s": run.begin + arguments.seconds - 0.5}
     part |= {"events": run.events, "left_out": run.left_out, "notes": run.notes}
-    part |= {"nodes": usage.nodes, "machine": usage.machine}
+    part |= {"nodes": usage.nodes, "machine": usage.machine | hardware, "skeleton": yardstick}
     (machine.out / "part.json").write_text(json.dumps({**part, "failures": failures}))
 
 

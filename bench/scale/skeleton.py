@@ -37,6 +37,14 @@ def summarize(outputs: list[str]) -> str:
     )
 
 
+def commands(by_role: dict[str, list[str]], binary: Path, options: list[str]) -> list[tuple[str, str]]:
+    """Each node's host and shell command."""
+    hosts = [host for role in _ROLES for host in by_role[role]]
+    words = [f"sequencers={len(by_role['sequencer'])}", f"storage={len(by_role['storage'])}", *options]
+    start = f"echo {shlex.join(hosts)} | {shlex.quote(str(binary.resolve()))} /dev/stdin"
+    return [(host, f"{start} {index} {shlex.join(words)}") for index, host in enumerate(hosts)]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=Path, required=True)
@@ -47,12 +55,8 @@ def main() -> int:
     by_role = hosts_by_role(arguments.hosts)
     if not all(by_role.values()):
         parser.error("the list needs sequencers, storage nodes and relays")
-    hosts = [host for role in _ROLES for host in by_role[role]]
-    options = [f"sequencers={len(by_role['sequencer'])}", f"storage={len(by_role['storage'])}"]
     nodes = []
-    for index, host in enumerate(hosts):
-        words = [str(arguments.binary.resolve()), "/dev/stdin", str(index), *options, *arguments.options]
-        command = f"echo {shlex.join(hosts)} | {shlex.join(words)}"
+    for host, command in commands(by_role, arguments.binary, arguments.options):
         start = shlex.split(arguments.start.format(host=host))
         nodes.append(subprocess.Popen([*start, command], stdout=subprocess.PIPE, text=True))
     outputs = [node.communicate()[0] for node in nodes]

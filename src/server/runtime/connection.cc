@@ -81,9 +81,11 @@ Status Connection::read_socket(Workspace& space, Buffer& into, size_t limit_byte
   const size_t before = into.size();
   const std::span room(into.extend(limit_bytes), limit_bytes);
   Fd file;
+  const Time began = monotonic_now();
   const ssize_t count = awaits_rings_ == wire::Rings::Side::kTaker
                             ? receive_with_file(socket_, room, file)
                             : recv(socket_.get(), room.data(), room.size(), 0);
+  space.reading += monotonic_now() - began;
   into.shrink_to(before + std::max<ssize_t>(count, 0));
   if (file) {
     rings_ = wire::Rings::map(file.get(), *std::exchange(awaits_rings_, std::nullopt), socket_.get());
@@ -148,8 +150,10 @@ Result<size_t> Connection::write_stream(Workspace& space, Bytes bytes) {
     space.sent_bytes += size_bytes;
     return size_bytes;
   }
+  const Time began = monotonic_now();
   auto count = static_cast<ssize_t>(awaits_rings_ == wire::Rings::Side::kMaker ? offer_rings(bytes) : 0);
   if (count == 0) count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  space.writing += monotonic_now() - began;
   ++space.writes;
   if (count < 0) return is_passing(errno) ? Result<size_t>(0) : system_failure("can't send");
   space.sent_bytes += count;

@@ -26,6 +26,9 @@ struct Workspace {
   uint64_t writes = 0;
   uint64_t received_bytes = 0;
   uint64_t sent_bytes = 0;
+  // In the system calls.
+  Duration reading{};
+  Duration writing{};
 };
 
 // After any failure, destroy it.
