@@ -127,6 +127,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [conflicts-with-records](conflicts-with-records.md): Returning the missing records with a conflict, so that a step's calls can overlap.
 - [an-engine-for-each-rack](an-engine-for-each-rack.md): Gateways and riding reports for an engine that has no relay.
 - [rack-trials](rack-trials.md): What shortens a step on 18 racks, and why the aim is out of reach there.
+- [where-the-time-goes](where-the-time-goes.md): A step at full size beside the limit, by phase, role and machine, and what was done about it.
 - [keeping-step](keeping-step.md): Where a read waits in a large cluster, and engines that take their turns from their relay.
 - [relay-shapes](relay-shapes.md): What limited 0.1.0 on separate machines.
 - [full-size](full-size.md): The bottlenecks on the way to 600 engines.

@@ -1,5 +1,112 @@
 # Where the time goes at full size
 
-## The question for the first cluster
-Where does a step's time go with 40,000 functions on 18 racks and 24 storage nodes, how far is that from the hardware's limit, and what does this release gain over 0.5.0?
-Does a thread that makes a loop's socket writes shorten the step? One machine has no network delay, and fewer machines would hide the leader's load, so this takes the whole shape.
+Every figure is measured, unless it says otherwise. Full size is 40,000 functions in a closed loop, with TLS and 200 shards, on 45 virtual machines whose traffic passes through tunnels.
+Those are 18 racks of 8 cores, 24 storage nodes of 4, and 3 sequencers of 4. A rack has one engine, and a generator with 34 connections. This makes the table again:
+
+```sh
+bench/scale/launch.py --hosts hosts calm --binary $PWD/build/bin/metalog --dir /var/tmp/scale --secret-file $PWD/secret \
+  --rate 0 --function-hosts 612 --warmup 6 --trim 4 --seconds 10 --skeleton "$PWD/build/bin/skeleton reporters=1 gateways=0 seconds=3"
+```
+
+## The first cluster
+The question was where a step's time goes, how far that is from the hardware's limit, and what this release (46ae4405) gains over 0.5.0.
+One machine has no network delay, and fewer machines would hide the leader's load, so it took the whole shape.
+
+**Its hosts were much busier than any earlier cluster's.** They stole 4 to 5 cores from five of the racks, and 1 to 2 from six storage nodes. We borrowed 23 more machines and kept the quietest 45, but that was useless: within two minutes three of the five quietest racks were among the noisiest.
+So rates here are about 0.6 of [earlier clusters'](panel-of-witnesses.md#options), and only ratios carry over.
+
+### The limit
+A step has at least 11 hops between machines: two for each of 2.5 reads, and six for the append. It also waits for two syncs in a row. Datagrams and syncs that pass through no node give their cost. In a closed loop only the mean counts.
+
+| ms | mean | median | 90% | p99 | last | steps/s | 10M steps take |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a bare round trip, idle | 3.2 | 2.4 | 5.2 | 16 | 36 | | |
+| the same, under the load | 7.3 | 3.5 | 17 | 51 | 249 | | |
+| a bare sync | 0.15 | 0.12 | 0.19 | 0.5 | 3.5 | | |
+| **the limit:** 11 idle hops and 2 syncs (calculated) | 17.8 | | | | | 2.25M | 4.4 s |
+| the same with hops under the load (calculated) | 40.3 | | | | | 0.99M | 10.1 s |
+| the skeleton, which only sends the messages | 44.5 | | | | | 0.89M | 11.3 s |
+| **a step** | **63.5** | 45 | 113 | 310 | 3,094 | **0.63M** | **16.0 s** |
+
+So a step takes 3.6 times the idle network's limit, 1.6 times the loaded one's, and 1.4 times the skeleton's.
+
+### The phases
+One operation in 2,048 is traced. "Slowest 1%" is the leg's mean in the slowest 1% of whole operations. The machines' columns are of each one's mean, for the legs that end there.
+
+| ms | mean | median | 90% | p99 | last | slowest 1% | machines: half | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| read: to the replica | 4.2 | 2.5 | 8.2 | 28 | 228 | 42 | 3.5 | 12.9 | 14.3 |
+| back to the engine | 3.5 | 1.8 | 7.5 | 27 | 113 | 26 | 2.9 | 20.9 | 21.4 |
+| waiting for the fence, or a second fetch | 1.7 | 0.2 | 3.6 | 16 | 329 | 45 | 1.6 | 6.6 | 14.9 |
+| **a read** (2.5 in a step) | 9.5 | 5.9 | 18 | 57 | 381 | 113 | 8.0 | 41 | 62 |
+| append: to the primary | 6.6 | 3.9 | 13 | 48 | 139 | 45 | 5.6 | 14.6 | 16.8 |
+| to a follower | 4.4 | 1.6 | 6.3 | 90 | 183 | 100 | 1.9 | 8.9 | 32 |
+| its sync | 1.3 | 0.8 | 2.4 | 9.7 | 20 | 1.9 | 1.2 | 2.3 | 5.4 |
+| the report, until the cut | 7.0 | 6.8 | 12 | 17 | 83 | 8.9 | | | |
+| the commit | 3.9 | 3.8 | 5.3 | 7.6 | 9.0 | 4.2 | | | |
+| back to the engine | 5.0 | 3.7 | 7.9 | 33 | 138 | 20 | 4.4 | 20 | 36 |
+| **an append** | 28.2 | 22 | 44 | 137 | 316 | 180 | 27 | 63 | 87 |
+| the rest: between function and engine, and second shards | 11.7 | | | | | | | | |
+
+| machines finish, in s | half | 90% | last |
+| --- | --- | --- | --- |
+| starting their nodes | 0.21 | 0.22 | 0.45 |
+| 85,170 steps in each rack | 2.2 | 9.4 | 11.1 |
+
+### What the loops did
+| % of the time | computing | sending | receiving | awake, waiting for messages | asleep | waiting for a core* | syncs in flight* | a turn, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| engines | 33 | 32 | 9 | 17 | 9 | 2 | | 0.48 |
+| storage | 44 | 11 | 3 | 34 | 7 | 7 | 0.9 | 0.17 |
+| the leader | 29 | 12 | 3 | 55 | 1 | 3 | 0.6 | 0.05 |
+| its followers | 12 | 5 | 2 | 0 | 81 | 2 | 0.4 | 0.05 |
+
+\* These overlap the others. Time that the host stole counts as whatever the loop was doing. No loop ever waits for its disk, and storage's disks were 42% busy, at 42 MB/s.
+
+### Why the last were last
+They were slower machines, and had less work than the others. No fault was injected.
+
+| | step, or mean leg, ms | cores stolen | bare round trip, ms | a fixed computation, ms | thousand messages/s |
+| --- | --- | --- | --- | --- | --- |
+| the median rack | 53 | 1.2 | 6.0 | 104 | 13.9 |
+| the last three | 168 to 262 | 4.6 to 5.1 | 21 to 25 | 142 to 176 | 2.9 to 3.9 |
+| the median storage node | 3.0 | 0.4 | 5.2 | 103 | 40 |
+| the last three | 12.8 to 13.5 | 0.9 to 1.6 | 10 to 11 | 73 to 102 | 25 to 29 |
+
+**So machines mostly wait, and for the slow ones among them.** Two waits are the system's own. A report waits for a frame to the leader, so that leg is twice a hop.
+And the lead stays on a slow machine: with a leader that lost 1.1 to 1.6 cores, runs gave 458k and 539k, and with one that lost 0.1 to 0.3 they gave 700k and 750k.
+
+### Beside 0.5.0, and beyond
+These are single runs by turns, in thousands of steps/s. None had a wrong answer or a failed call.
+
+| load | 0.5.0 | this release | ratio |
+| --- | --- | --- | --- |
+| serial, with a slow leader; with a quick one | 446; 498 | 539; 625 | 1.21; 1.26 |
+| overlapped | 693 | 920 | 1.33 |
+| held | 471 | 595 | 1.26 |
+| 30% of the appends carry a depot's tag | 314 | 510 | 1.63 |
+| held, with Pareto sizes, lengths and paces | | 641 | |
+| 400,000 functions | | 1,242, with a read p99 of 1.6 s | |
+| 80,000 functions, 5.4M held shipments, and no trim for 120 s | | 455, with a read p99 of 1.0 s | |
+
+The last row is the hard case. Storage loops were 82% busy and the busiest 98%, at 43 µs a step against 21. Pages wrote 1.5 kB and read 1.7 kB for each step.
+Engines then refuse work for the full loop's shards, and calls waited for up to 19 s.
+
+The three failures ran at 400,000 steps/s, and no history had a breach. Steps were back at once after the leader was killed, and 100 ms after it was paused. The machines have no firewall, so it wasn't cut off.
+Other work kept twice its calm p99 with a shard paused, and 1.25 times beside a hot tag. But calm's own p99 was 130 ms to 1.4 s, so those bounds say little here.
+
+### Variants
+A throwaway build took the next variant each second, in a shuffled order. Each figure is the mean of 5 to 10 ratios to the defaults in the same round, with its standard error.
+
+| variant | serial, two runs | overlapped |
+| --- | --- | --- |
+| a thread writes to the engine's clients | +4% ± 3; 0% ± 9 | +4% ± 2 |
+| two such threads, and one for its peers | +3% ± 4 | −6% ± 3, with one on every node |
+| one, and on every node one for its peers | +3% ± 4 | |
+| **reports get 36 frames, or 24,** in place of 12 | +8% ± 4; +8% ± 5 | +5% ± 2 |
+| they get 48 | −2% ± 6 | |
+| more of all frames and cuts too | +5% ± 4; +9% ± 7 | |
+| no gateways | +1% ± 4 | +1%, over 24 frames |
+| sequencers always poll; no loop polls | +2% ± 4; −1% ± 5 | |
+
+A thread for writes had to gain 8%, so it isn't kept.

@@ -15,7 +15,7 @@ std::optional<Options> Options::parse(std::span<char* const> words) {
       {"functions", &options.functions},
       {"seconds", &options.seconds},
       {"port", &options.port},
-      {"doors", &options.gateways},
+      {"gateways", &options.gateways},
       {"reporters", &options.reporters},
       {"tick", &options.tick},
       {"fence_tick", &options.fence_tick},
