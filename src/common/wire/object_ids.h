@@ -27,4 +27,10 @@ inline bool serves_a_take(Bytes id) { return id.starts_with(kQueueKind) || id.st
 inline constexpr Bytes kItemsEnding = "/$items";
 inline constexpr Bytes kDeadLettersEnding = "/$dead";
 
+// A take must be able to move a job there, or its room would never come back either.
+inline bool has_dead_letters(Bytes tag) {
+  return tag.ends_with(kItemsEnding) &&
+         tag.substr(0, tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding);
+}
+
 }  // namespace metalog

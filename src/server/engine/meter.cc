@@ -17,7 +17,7 @@ wire::QuotaRoom Meter::room_for(const RecordView& first, uint64_t size_bytes) co
   const bool is_job = first.tag.ends_with(kItemsEnding);
   if (serves_a_take(first.id)) return kSome;
   // A take needs the dead letters too. They leave room for the values that drop their jobs.
-  if (is_job && first.tag.substr(0, first.tag.size() - kItemsEnding.size()).ends_with(kDeadLettersEnding))
+  if (has_dead_letters(first.tag))
     return stored + size_bytes <= limit + reserve - reserve / 8 ? kSome : kNone;
   if ((is_job || first.id.starts_with(wire::kSignalPrefix)) && stored + size_bytes > limit + reserve / 2)
     return kNone;

@@ -229,6 +229,11 @@ TEST_F(CrowdedByHolds, TakesTheFirstValueOfAQueue) {
   };
   EXPECT_EQ(hold_value("$state/1").error, ErrorCode::kDiskFull);
   EXPECT_TRUE(hold_value("$queue/1").ok());
+  const auto hold_items = [&](const std::string& tag) {
+    return engine(0).append(tag, "1", {.data = "{}", .hold = wire::HoldChange::kHold});
+  };
+  EXPECT_EQ(hold_items("jobs/$items").error, ErrorCode::kDiskFull);
+  EXPECT_TRUE(hold_items("jobs/$dead/$items").ok());
 }
 
 struct CrowdedByFurtherTags : Story {

@@ -167,7 +167,7 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
   }
 
   if (context_.held_disk.is_crowded(context_.log.stored_bytes()) && !reserves_a_rate(proposal) &&
-      !serves_a_take(proposal.records[0].id)) {
+      !serves_a_take(proposal.records[0].id) && !has_dead_letters(proposal.records[0].tag)) {
     Hold hold;
     if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
     if (hold.state() != HoldState::kHeld)
