@@ -887,3 +887,27 @@ files in place of five eighths.
 **Fix:** Both now go by `serves_a_take`.
 
 **Test:** The case of this name, and `CrowdedByHolds.TakesTheFirstValueOfAQueue`.
+
+## poison-jobs-on-a-half-full-disk-never-die
+
+**Jobs that had filled half of a disk never reached the dead letters**
+
+**Found by:** A model acting as a tester, after [the fix for the first take](#first-take-fails-on-a-half-full-disk).
+
+**Cause:** The dead letters' tag is a new hold too. Quotas let it pass, and disks didn't.
+
+**Fix:** Both now go by `has_dead_letters`.
+
+**Test:** The case of this name, and `CrowdedByHolds.TakesTheFirstValueOfAQueue`.
+
+## sandbox-skips-past-a-last-lease
+
+**In a sandbox, skipping past a job's last lease made no dead letter until the next `take`**
+
+**Found by:** A model acting as a tester.
+
+**Cause:** A queue without calls slept until the lease's end in real time.
+
+**Fix:** In a sandbox it looks at the skipped time ten times a second.
+
+**Test:** `test_leases_and_delays_go_by_it`, in tests/sdk/test_sandbox.py.

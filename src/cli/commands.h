@@ -27,6 +27,7 @@ void add_recording_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_record_commands(CLI::App& app);
 void add_object_commands(CLI::App& app);
+void add_queue_commands(CLI::App& app);
 void add_workflow_commands(CLI::App& app);
 void add_function_commands(CLI::App& app);
 void add_quota_commands(CLI::App& app);

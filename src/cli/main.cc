@@ -33,6 +33,7 @@ int run(int argc, char** argv) {
   add_workflow_commands(app);
   add_function_commands(app);
   add_object_commands(app);
+  add_queue_commands(app);
   add_bench_command(app);
   add_recording_command(app);
   add_check_command(app);

@@ -64,6 +64,8 @@ ROWS = {
     "POST state/clear": Row(BOTH, {"key": NEW, "upto": TAIL}, "a/"),
     "GET queues": Row(READ, {"name": "a/queue"}),
     "POST queues/put": Row(APPEND, {"name": "a/queue"}, "a/", '"SECRET"'),
+    "POST queues/put-many": Row(APPEND, {"name": NEW}, "a/", '{"jobs": [{"body": "SECRET"}]}'),
+    "POST queues/ack-many": Row(BOTH, {"name": NEW, "receipts": FENCE}, "a/"),
     "POST queues/take": Row(BOTH, {"name": "a/queue", "lease": 3000}, "a/"),
     "POST queues/settle": Row(BOTH, {"name": NEW, "receipt": FENCE, "action": "ack"}, "a/"),
     "GET locks": Row(READ, {"name": NEW}),
@@ -98,6 +100,13 @@ ROWS = {
     "PUT limits": Row(ADMIN, {"name": "x", "concurrency": 1, "upto": TAIL}, REGISTRY),
     "DELETE limits": Row(ADMIN, {"name": "x", "upto": TAIL}, REGISTRY),
 }
+
+
+def with_body(route, query):
+    """Receipts are made as parameters are, but go in the body."""
+    if "receipts" not in query:
+        return query, ROWS[route].body
+    return {"name": query["name"]}, json.dumps({"receipts": [query["receipts"]]})
 
 
 class EveryRoute(unittest.TestCase):
@@ -154,14 +163,15 @@ class EveryRoute(unittest.TestCase):
     def by_http(self, token, route, query, timeout=50):
         method, path = route.split()
         headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": str(next(self.numbers))}
+        query, body = with_body(route, query)
         target = f"/v1/{path}?{urlencode(query | {'timeout': timeout}, doseq=True)}"
-        status, text = Api(self.engine["http"]).raw(method, target, ROWS[route].body.encode(), headers)
+        status, text = Api(self.engine["http"]).raw(method, target, body.encode(), headers)
         return json.loads(text)["error"] if status >= 400 else None, text.decode()
 
     def by_call(self, client, route, query):
         method, path = route.split()
         try:
-            return None, str(client.call(request.api(method, f"/v1/{path}", query, ROWS[route].body)))
+            return None, str(client.call(request.api(method, f"/v1/{path}", *with_body(route, query))))
         except metalog.MetalogError as error:
             return error.code, str(error)
 

@@ -24,7 +24,8 @@ REFUSALS = "invalid", "too_large", "not_found", "conflict", "trimmed"
 FAMILIES = {
     "POST records, GET records, GET records/latest, GET held, POST release, POST erase": (255, MIB + 4 * KIB),
     "POST state/apply, POST state/commit, POST state/transact, GET state, POST state/clear": (230, 64 * KIB),
-    "POST queues/put, POST queues/take, GET queues, POST queues/settle": (230, 64 * KIB),
+    "POST queues/put, POST queues/put-many, POST queues/take, GET queues, POST queues/settle, "
+    "POST queues/ack-many": (230, 64 * KIB),
     "POST locks/acquire, GET locks, POST locks/renew, POST locks/release": (230, 0),
     "PUT positions, GET positions": (230, 0),
     "POST workflows/start, POST workflows/signal, GET workflows, POST workflows/retry, "
@@ -108,6 +109,10 @@ class Draws:
             return self.text(self.body_limit)
         room, spelling = self.size(self.body_limit) - 2, json.dumps(self.random.choice(ESCAPED))[1:-1]
         value = '"' + (spelling * (room // len(spelling))).ljust(room, "a") + '"'
+        if route == "POST queues/put-many":
+            return '{"jobs":[' + ",".join([f'{{"body":{value}}}'] * 15) + "]}"
+        if route == "POST queues/ack-many":
+            return json.dumps({"receipts": [self.given["receipt"]] * self.size(100)})
         if route == "POST state/commit":
             return f'{{"states":[{value}],"operations":[{{"id":"0","op":{value},"answer":{value}}}]}}'
         return value

@@ -217,3 +217,23 @@ test("calls that wait may be a client's first, and so have to ask for their date
     for (const { reason } of await Promise.allSettled(takes)) assert.equal(reason.code, "unavailable");
   }
 });
+
+test("many jobs go in one call, and those that have died are named", async () => {
+  const queue = new Queue(client, "node/many", { attempts: 1, leaseMs: 3_000_000 });
+  const puts = await queue.putMany([{ body: 1, id: "é" }, { body: null }, { body: 3, delayMs: 3_000_000 }]);
+  puts.push(...(await queue.putMany([{ body: 1, id: "é" }])));
+  assert.deepEqual(
+    puts,
+    [false, false, false, true].map((duplicate) => ({ duplicate })),
+  );
+  await assert.rejects(queue.putMany([1]), { code: "invalid" });
+  await assert.rejects(queue.putMany([{ body: 1, delayMs: NaN }]), { code: "invalid" });
+  const jobs = await queue.take({ max: 9 });
+  assert.deepEqual(
+    jobs.map(({ body }) => body),
+    [1, null],
+  );
+  await jobs[0].retry();
+  await assert.rejects(queue.deadLetters.ackMany(jobs), { code: "invalid" });
+  assert.deepEqual(await queue.ackMany(jobs), [jobs[0]]);
+});

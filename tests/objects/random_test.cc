@@ -183,10 +183,16 @@ class RandomRun {
     const Reply<Answer> taken = co_await ask(any(), 20ms, &Objects::use_queue, queue, take);
     std::vector<json::View> jobs;
     json_in(taken)["jobs"].for_each_element([&](const json::View& job) { jobs.push_back(job); });
+    const bool acks_together = random_.chance(0.3);
+    std::map<std::string, uint64_t> together;  // By receipt.
     for (const json::View& job : jobs) {
       const uint64_t number = job["body"].count();
       EXPECT_TRUE(receipts_.insert(job["receipt"].text()).second) << "one delivery to two consumers";
       EXPECT_FALSE(queue == queue_ && finished.contains(number)) << "a delivery after its acknowledgement";
+      if (acks_together) {
+        together[job["receipt"].text()] = number;
+        continue;
+      }
       using enum Settle::Action;
       const Settle settle{Receipt::parse(job["receipt"].text()).value(),
                           healed_ ? kAck : one_of(random_, {kAck, kRetry, kExtend}), 50ms};
@@ -194,6 +200,20 @@ class RandomRun {
       const Reply<Answer> settled = co_await ask(any(), 0s, &Objects::use_queue, queue, settle);
       if (settled && settle.action == kAck) finished_.insert(number);
     }
+    if (acks_together) co_await acknowledge_together(queue, together);
+    co_return Done();
+  }
+
+  Task<Done> acknowledge_together(const std::string& queue, std::map<std::string, uint64_t> jobs) {
+    AckMany acks;
+    for (const auto& [receipt, number] : jobs) {
+      acks.receipts.push_back(Receipt::parse(receipt).value());
+      handled_.insert(number);
+    }
+    const Reply<Answer> answer = co_await ask(any(), 0s, &Objects::use_queue, queue, acks);
+    if (!answer) co_return Done();
+    json_in(answer)["dead"].for_each_element([&](const json::View& receipt) { jobs.erase(receipt.text()); });
+    for (const auto& [receipt, number] : jobs) finished_.insert(number);
     co_return Done();
   }
 

@@ -79,6 +79,13 @@ class OverHttp(ObjectCase):
             for it in ("extend", "ack", "extend", "nack")
         ]
         self.assertEqual(actions, [200, 200, 409, 400])
+        many = {"jobs": [{"body": [1], "id": "one"}, {"body": 2}]}
+        self.assertEqual(self.call("POST", "queues/put-many", many, name="q")[0], 400)
+        put = self.call("POST", "queues/put-many", many, "call", name="q")
+        self.assertEqual(put, (200, {"duplicates": [True, False]}))
+        (job,) = self.call("POST", "queues/take", name="q")[1]["jobs"]
+        done = self.call("POST", "queues/ack-many", {"receipts": [job["receipt"]]}, name="q")
+        self.assertEqual((job["id"], done), ("call/2", (200, {"dead": []})))
 
     def test_a_lock_passes_over_a_waiter_that_has_hung_up(self):
         # With two threads, one of these names is likely to be served by another than the connection's.

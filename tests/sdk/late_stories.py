@@ -104,6 +104,23 @@ def putting(log, name):
     yield lambda: Queue(log, name).size().depth
 
 
+@story("POST queues/put-many")
+def putting_many(log, name):
+    yield {"name": name}, '{"jobs": [{"body": 1}, {"body": 2, "id": "2"}]}'
+    Queue(log, name).ack_many(Queue(log, name).take(2))
+    yield lambda: Queue(log, name).size().depth
+
+
+@story("POST queues/ack-many")
+def acknowledging_many(log, name):
+    queue = Queue(log, name, lease=FOR_EVER)
+    queue.put(1)
+    yield {"name": name}, f'{{"receipts": ["{queue.take()[0].receipt}"]}}'
+    queue.put(2)
+    queue.take()
+    yield lambda: queue.size().leased
+
+
 @story("POST queues/take")
 def taking(log, name):
     Queue(log, name).put(1)

@@ -4,6 +4,7 @@ import os
 import subprocess
 import tempfile
 import threading
+import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -91,6 +92,13 @@ class Skipping(unittest.TestCase):
         self.assertEqual(queue.take(wait=0), [])
         threading.Timer(0.1, self.box.advance, [3600]).start()
         self.assertEqual([job.attempt for job in queue.take(wait=PATIENCE_S / 2)], [2])
+
+        last = metalog.Queue(self.client, "last", lease=3600, attempts=1)
+        last.put("poison")
+        last.take()
+        time.sleep(0.3)  # The queue has no call left by then.
+        self.box.advance(hours=2)
+        self.assertEqual([job.body for job in last.dead_letters.take(wait=PATIENCE_S / 2)], ["poison"])
 
         def acquire(id):
             return self.client.call(

@@ -1,6 +1,7 @@
 // A queue whose consumers compete for its jobs.
 import type { Client } from "./client.js";
-import { jsonOf } from "./json.js";
+import { invalid } from "./errors.js";
+import { isObject, jsonOf } from "./json.js";
 import { spellingOf } from "./naming.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "./paging.js";
 import type { ApiOptions, Appended, CallOptions } from "./values.js";
@@ -20,6 +21,12 @@ export interface QueueSize {
   oldestAgeMs: number;
 }
 
+export interface NewJob<T = unknown> {
+  body: T;
+  id?: string;
+  delayMs?: number;
+}
+
 interface Delivery<T> {
   readonly id: string;
   readonly body: T;
@@ -29,6 +36,8 @@ interface Delivery<T> {
 }
 
 export interface Job<T = unknown> extends Delivery<T> {
+  /** Its queue's name. */
+  readonly queue: string;
   /** The job is done, and won't be delivered again. */
   ack(): Promise<void>;
   /** Has it delivered again, or after its last attempt makes it a dead letter. */
@@ -68,6 +77,32 @@ export class Queue<T = unknown> {
     return { duplicate };
   }
 
+  /** Adds up to 100 jobs, each as `put` does. If it fails, some may have been put, so repeat it with the same IDs. */
+  async putMany(
+    jobs: readonly NewJob<T>[],
+    options: CallOptions = {},
+  ): Promise<Pick<Appended, "duplicate">[]> {
+    const texts = jobs.map((job) => {
+      if (!isObject(job) || !("body" in job)) throw invalid("each job must be an object with a `body`");
+      const { body, id, delayMs = 0 } = job;
+      const delay = delayMs === 0 ? "" : `,"delay":${JSON.stringify(delayMs / 1000)}`;
+      return `{"body":${jsonOf("the job", body)}${id === undefined ? "" : `,"id":${JSON.stringify(id)}`}${delay}}`;
+    });
+    const call = { ...options, id: undefined, body: `{"jobs":[${texts.join()}]}` };
+    const { duplicates } = (await this.#post("put-many", {}, call)) as { duplicates: boolean[] };
+    return duplicates.map((duplicate) => ({ duplicate }));
+  }
+
+  /** Says that up to 100 of this queue's jobs are done. It gives those that had become dead letters. */
+  async ackMany(jobs: readonly Job<T>[], options: CallOptions = {}): Promise<Job<T>[]> {
+    const given = [...jobs];
+    if (given.some((job) => job.queue !== this.name))
+      throw invalid(`a job isn't one of the queue '${this.name}'`);
+    const body = JSON.stringify({ receipts: given.map(({ receipt }) => receipt) });
+    const { dead } = (await this.#post("ack-many", {}, { ...options, body })) as { dead: string[] };
+    return given.filter(({ receipt }) => dead.includes(receipt));
+  }
+
   /** Leases up to `max` jobs, by default one. If there is none, it waits up to `waitMs`. */
   async take(options: CallOptions & { max?: number; waitMs?: number } = {}): Promise<Job<T>[]> {
     const parameters = { max: options.max, lease: this.#leaseMs / 1000, attempts: this.#attempts };
@@ -94,12 +129,16 @@ export class Queue<T = unknown> {
     return this.jobs();
   }
 
-  #jobOf(delivery: Delivery<T>): Job<T> {
+  #jobOf({ id, body, attempt, receipt }: Delivery<T>): Job<T> {
     const settle = async (parameters: ApiOptions["parameters"]): Promise<void> => {
-      await this.#post("settle", { receipt: delivery.receipt, ...parameters });
+      await this.#post("settle", { receipt, ...parameters });
     };
     return {
-      ...delivery,
+      id,
+      body,
+      attempt,
+      receipt,
+      queue: this.name,
       ack: () => settle({ action: "ack" }),
       retry: ({ afterMs = 0 } = {}) => settle({ action: "retry", delay: afterMs / 1000 }),
       extend: ({ leaseMs = this.#leaseMs } = {}) => settle({ action: "extend", lease: leaseMs / 1000 }),

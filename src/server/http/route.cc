@@ -85,8 +85,8 @@ std::optional<client::Milliseconds> Exchange::take_timeout() {
 
 // A request without a date may have been held up for any time. If its tag may have lost a record, it is sent
 // on to the same URL with a date, and only a caller that still waits can follow that.
-Respond Exchange::date_as_oldest(Respond wrapped) {
-  if (date.since || request.is_call || request.idempotency_keys.empty()) return wrapped;
+Respond Exchange::date_as_oldest(Respond wrapped, bool has_ids_in_body) {
+  if (date.since || request.is_call || (request.idempotency_keys.empty() && !has_ids_in_body)) return wrapped;
   date.since = 1;
   return [wrapped = std::move(wrapped), asked = request.query](Response response) {
     if (response.error && response.error->code == ErrorCode::kTrimmed && response.error->retry) {

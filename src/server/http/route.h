@@ -35,7 +35,7 @@ struct Exchange {
   client::Passed take_since() const { return {date.arrived_after, date.since}; }
   // For an append that may repeat one which has its ID. If the request has no date, that gives it the oldest,
   // and wraps the callback so that a refusal for its age becomes a redirect.
-  Respond date_as_oldest(Respond wrapped);
+  Respond date_as_oldest(Respond wrapped, bool has_ids_in_body = false);
   // The Idempotency-Key. Empty if there is none.
   std::string take_id();
 

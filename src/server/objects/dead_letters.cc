@@ -76,6 +76,20 @@ Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut
   co_return std::string();
 }
 
+// For a job that is no longer open.
+Task<Reply<bool>> is_dead(World& world, std::string queue, uint64_t item) {
+  const std::string items = items_of(queue);
+  const std::string dead_items = items_of(dead_letters_of(queue));
+  const std::array searches{find_letter(world, dead_items, item), find_by_id(world, items, id_of_dying, item),
+                            find_by_id(world, items, id_of_put_back, item)};
+  for (const Task<Reply<uint64_t>>& search : searches) {
+    const Reply<uint64_t> found = co_await search;
+    if (!found && found.error().retry) co_return found.error();
+    if (found ? *found != 0 : failed_with(found, ErrorCode::kIdReused)) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Answer answer_to_put(const Appended& appended) {
@@ -111,16 +125,26 @@ Task<Done> put_back(World& world, RepeatedPut put, LetterSearch search, CallPtr 
 }
 
 Task<Done> confirm_done(World& world, std::string queue, uint64_t item, CallPtr call) {
-  const std::string items = items_of(queue);
-  const std::string dead_items = items_of(dead_letters_of(queue));
-  const std::array searches{find_letter(world, dead_items, item), find_by_id(world, items, id_of_dying, item),
-                            find_by_id(world, items, id_of_put_back, item)};
-  for (const Task<Reply<uint64_t>>& search : searches) {
-    const Reply<uint64_t> found = co_await search;
-    if (!found && found.error().retry) call->fail(found.error());
-    if (found ? *found != 0 : failed_with(found, ErrorCode::kIdReused)) call->fail(has_died());
-  }
+  const Reply<bool> dead = co_await is_dead(world, queue, item);
+  if (!dead || *dead) call->fail(dead ? has_died() : dead.error());
   call->answer(Answer{200, "{}"});
+  co_return Done();
+}
+
+Task<Done> confirm_all_done(World& world, std::string queue, Unacknowledged left, CallPtr call) {
+  call->in_doubt = true;  // Its other jobs are done.
+  std::vector<Task<Reply<bool>>> searches;
+  searches.reserve(left.gone.size());
+  for (const Receipt& receipt : left.gone) searches.push_back(is_dead(world, queue, receipt.seq));
+  for (size_t index = 0; index < searches.size(); ++index) {
+    const Reply<bool> dead = co_await searches[index];
+    if (!dead) call->fail(dead.error());
+    if (dead && *dead) left.dead.push_back(left.gone[index]);
+  }
+  std::string body = R"({"dead":[)";
+  for (const Receipt& receipt : left.dead)
+    append_all(body, {body.ends_with('[') ? "\"" : ",\"", receipt.text(), "\""});
+  call->answer(Answer{200, body + "]}"});
   co_return Done();
 }
 

@@ -1,6 +1,7 @@
 // The calls whose answer depends on whether their job has become a dead letter.
 #pragma once
 
+#include "server/objects/queue.h"
 #include "server/objects/taken_letters.h"
 
 namespace metalog::objects {
@@ -23,5 +24,7 @@ Answer answer_to_put(const client::Appended& appended);
 Task<Done> put_back(World& world, RepeatedPut put, LetterSearch search, CallPtr call);
 // Answers the acknowledgement of a job that is no longer open. `item` is its number.
 Task<Done> confirm_done(World& world, std::string queue, uint64_t item, CallPtr call);
+// The same for an AckMany, whose answer names the dead letters.
+Task<Done> confirm_all_done(World& world, std::string queue, Unacknowledged left, CallPtr call);
 
 }  // namespace metalog::objects

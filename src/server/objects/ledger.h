@@ -208,7 +208,7 @@ class Ledger : public Object {
     const Reply<Value> before = value_in<Value>(*snapshot);
     if (!before) co_return before.error();
     Value value = *before;
-    if (world_.timers.may_skip()) world_.lease_times.note_skipped(world_.timers.skipped_ms());
+    if (world_.timers.may_skip()) world_.lease_times.note_skipped(skipped_ms_ = world_.timers.skipped_ms());
     lease_due_ = observe(value);
     const Reply<Done> reduced = co_await reduce(value, *snapshot, round);
     if (!reduced) co_return reduced.error();
@@ -301,7 +301,10 @@ class Ledger : public Object {
     const bool stays = lease_due_ != kNever && world_.lease_keepers < kMostLeaseKeepers;
     if (!stays) co_return Done();
     ++world_.lease_keepers;
-    co_await sleep_until(lease_due_);
+    const bool may_skip = world_.timers.may_skip();
+    do {
+      co_await sleep_until(may_skip ? std::min(lease_due_, now() + kLinger) : lease_due_);
+    } while (may_skip && !has_news_ && now() < lease_due_ && world_.timers.skipped_ms() == skipped_ms_);
     --world_.lease_keepers;
     has_news_ = true;
     co_return Done();
@@ -310,7 +313,8 @@ class Ledger : public Object {
   std::list<Waiter> waiters_;
   bool has_news_ = false;
   Time lease_due_ = kNever;
-  unsigned losses_ = 0;  // In a row.
+  uint64_t skipped_ms_ = 0;  // By a sandbox, when that was worked out.
+  unsigned losses_ = 0;      // In a row.
   Task<Done> watching_;
 };
 

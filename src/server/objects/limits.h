@@ -15,7 +15,7 @@ inline constexpr size_t kMaxValueBytes = 64 * kKiB;
 inline constexpr size_t kMaxValueLevels = 100;
 inline constexpr size_t kMaxKeys = 32;
 inline constexpr size_t kMaxTurnOperations = 500;
-inline constexpr size_t kMaxJobsTaken = 100;
+inline constexpr size_t kMaxJobsInACall = 100;
 // Those that are leased or due again, or await a retry and aren't parked. Later jobs wait behind them.
 inline constexpr size_t kMaxOpenJobs = 4096;
 // The same, in each lane of jobs that were put with a delay.

@@ -148,14 +148,18 @@ void Objects::with_queue(const std::string& token, const std::string& name,
   with<Queue>(token, {Kind::kQueue, name}, use, *options_.queue_sizes, on_dead_letter);
 }
 
-Objects::Pending Objects::use_queue(Caller caller, const std::string& name,
-                                    const std::variant<Take, Settle>& request) {
-  caller.done = [this, token = caller.token, name, request, deadline = timers_.now() + caller.timeout,
+Objects::Pending Objects::use_queue(Caller caller, const std::string& name, const QueueRequest& request) {
+  const auto* settle = std::get_if<Settle>(&request);
+  caller.done = [this, token = caller.token, name,
+                 item = settle == nullptr ? std::nullopt : std::optional(settle->receipt.seq),
+                 deadline = timers_.now() + caller.timeout,
                  done = std::move(caller.done)](const Reply<Answer>& reply) {
     if (reply) note_use_of_queue(token, name);
     if (!reply || reply->status != kJobIsGone) return done(reply);
     start_job({token, deadline - timers_.now(), done}, [&](World& world, CallPtr call) {
-      return confirm_done(world, name, std::get<Settle>(request).receipt.seq, std::move(call));
+      return item ? confirm_done(world, name, *item, std::move(call))
+                  : confirm_all_done(world, name, decode<Unacknowledged>(reply->body).value(),
+                                     std::move(call));
     });
   };
   const CallPtr call = call_of(caller);

@@ -62,7 +62,7 @@ class Objects {
   void note_use_of_queue(const std::string& token, const std::string& name);
   // From now on, it also measures queues with jobs that it has never served.
   void search_for_queues() { searching_ = gauges().run(); }
-  Pending use_queue(Caller caller, const std::string& name, const std::variant<Take, Settle>& request);
+  Pending use_queue(Caller caller, const std::string& name, const QueueRequest& request);
   Pending put_back(Caller caller, RepeatedPut put);
   // For another engine's answer to a `Take` whose caller has gone.
   void give_back(const std::string& token, const std::string& name, const Answer& answer);

@@ -23,21 +23,48 @@ void end_delivery(OpenJob& job, uint64_t due_ms) {
 
 LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.renewals}; }
 
+enum class Acknowledged { kDone, kDead, kGone };
+
+// It counts even after its lease, since the work is done, unless the job has died.
+Acknowledged acknowledge(QueueLanes& value, Receipt receipt) {
+  const OpenJob* job = value.find(receipt.seq);
+  if (job == nullptr) return Acknowledged::kGone;
+  if (job->phase == kDying) return Acknowledged::kDead;
+  if (job->deliveries >= receipt.delivery) value.drop(receipt.seq);
+  return Acknowledged::kDone;
+}
+
+Answer acknowledge(QueueLanes& value, const AckMany& acks) {
+  Unacknowledged left;
+  for (const Receipt& receipt : acks.receipts) {
+    const Acknowledged result = acknowledge(value, receipt);
+    if (result != Acknowledged::kDone)
+      (result == Acknowledged::kDead ? left.dead : left.gone).push_back(receipt);
+  }
+  return {kJobIsGone, encoded(left)};
+}
+
+std::span<const Receipt> acknowledged_by(const QueueRequest& request) {
+  if (const auto* acks = std::get_if<AckMany>(&request)) return acks->receipts;
+  const auto& settle = std::get<Settle>(request);
+  return {&settle.receipt, settle.action == Settle::Action::kAck ? 1U : 0U};
+}
+
 }  // namespace
 
-// An acknowledgement counts even after its lease, since the work is done, unless the job has died. Repeats do
-// nothing.
+// Repeats do nothing.
 Reply<Answer> Queue::settle_job(QueueLanes& value, const Settle& settle) const {
   OpenJob* job = value.find(settle.receipt.seq);
   const bool is_leased =
       job != nullptr && job->phase == kLeased && job->deliveries == settle.receipt.delivery;
   const uint64_t ms = settle.time.count();
   switch (settle.action) {
-    case Settle::Action::kAck:
-      if (job == nullptr) return Answer{kJobIsGone, ""};
-      if (job->phase == kDying) return has_died();
-      if (job->deliveries >= settle.receipt.delivery) value.drop(settle.receipt.seq);
+    case Settle::Action::kAck: {
+      const Acknowledged result = acknowledge(value, settle.receipt);
+      if (result == Acknowledged::kGone) return Answer{kJobIsGone, ""};
+      if (result == Acknowledged::kDead) return has_died();
       break;
+    }
     case Settle::Action::kRetry:
       if (is_leased) end_delivery(*job, ms == 0 ? 0 : world_.timers.unix_ms() + ms);
       break;
@@ -103,13 +130,16 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
   size_t wanted = 0;
   for (Waiter* waiter : round) {
     if (waiter->call->has_ended()) continue;
-    if (const auto* settle = std::get_if<Settle>(&waiter->request)) {
-      const Reply<Done> found = co_await unpark_if_acknowledged(value, *settle);
-      if (!found) waiter->call->fail(found.error());
-      if (!waiter->call->has_ended()) waiter->decide(settle_job(value, *settle));
-    } else {
-      wanted += std::get<Take>(waiter->request).most;
+    if (const auto* take = std::get_if<Take>(&waiter->request)) {
+      wanted += take->most;
+      continue;
     }
+    const Reply<Done> found = co_await unpark_acknowledged(value, acknowledged_by(waiter->request));
+    if (!found) waiter->call->fail(found.error());
+    if (waiter->call->has_ended()) continue;
+    const auto* settle = std::get_if<Settle>(&waiter->request);
+    waiter->decide(settle != nullptr ? settle_job(value, *settle)
+                                     : acknowledge(value, std::get<AckMany>(waiter->request)));
   }
   for (Lane& lane : value.lanes) end_expired_leases(lane.jobs);
   if (wanted > 0 && snapshot.value.empty()) {
@@ -128,13 +158,13 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
   co_return Done();
 }
 
-// An earlier delivery's consumer may have done the job after all.
-Task<Reply<Done>> Queue::unpark_if_acknowledged(QueueLanes& value, Settle settle) {
-  const OpenJob* job = value.find(settle.receipt.seq);
-  if (settle.action != Settle::Action::kAck || (job != nullptr && job->phase != kParked)) co_return Done();
-  for (Lane& lane : value.lanes) {
-    const Reply<Done> unparked = co_await unpark_job(world_, items_.tag(), lane, settle.receipt.seq);
-    if (!unparked) co_return unparked;
+Task<Reply<Done>> Queue::unpark_acknowledged(QueueLanes& value, std::span<const Receipt> receipts) {
+  for (const Receipt& receipt : receipts) {
+    if (const OpenJob* job = value.find(receipt.seq); job != nullptr && job->phase != kParked) continue;
+    for (Lane& lane : value.lanes) {
+      const Reply<Done> unparked = co_await unpark_job(world_, items_.tag(), lane, receipt.seq);
+      if (!unparked) co_return unparked;
+    }
   }
   co_return Done();
 }

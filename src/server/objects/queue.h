@@ -37,7 +37,19 @@ struct Settle {
   Milliseconds time{};  // The delay of a retry, or the new lease.
 };
 
-class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
+struct AckMany {
+  std::vector<Receipt> receipts;
+};
+
+// The body of a round's answer to an AckMany is this, encoded. Its other jobs are done.
+struct Unacknowledged {
+  std::vector<Receipt> dead;
+  std::vector<Receipt> gone;  // Each is either done or a dead letter.
+};
+
+using QueueRequest = std::variant<Take, Settle, AckMany>;
+
+class Queue final : public Ledger<QueueLanes, QueueRequest> {
  public:
   Queue(World& world, const std::string& name, QueueSizes& sizes,
         std::function<void(const std::string& queue)> on_dead_letter)
@@ -51,12 +63,12 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   void take_back(const Answer& answer) override;
 
  private:
-  bool waits_in_no_line(const std::variant<Take, Settle>& request) const override {
+  bool waits_in_no_line(const QueueRequest& request) const override {
     return std::holds_alternative<Take>(request);
   }
   bool needs_hold() const override { return true; }
   void on_written(uint64_t seq) override { last_value_->note(seq); }
-  uint64_t rank_of(const std::variant<Take, Settle>& request) const override {
+  uint64_t rank_of(const QueueRequest& request) const override {
     return std::holds_alternative<Take>(request) ? 1 : 0;
   }
   Time observe(const QueueLanes& value) override;
@@ -67,7 +79,8 @@ class Queue final : public Ledger<QueueLanes, std::variant<Take, Settle>> {
   Reply<Answer> settle_job(QueueLanes& value, const Settle& settle) const;
   Task<Done> bury(QueueLanes value);
   void end_expired_leases(LaneValue& value);
-  Task<Reply<Done>> unpark_if_acknowledged(QueueLanes& value, Settle settle);
+  // An earlier delivery's consumer may have done a parked job after all.
+  Task<Reply<Done>> unpark_acknowledged(QueueLanes& value, std::span<const Receipt> receipts);
   Task<Reply<Done>> arrange_parked_jobs(QueueLanes& value, bool has_takers);
   Task<Done> make_room(Lane& lane);
   Task<Reply<uint64_t>> deleted_upto(const Snapshot& empty);

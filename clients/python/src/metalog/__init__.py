@@ -5,7 +5,7 @@ from .async_client import AsyncClient
 from .client import Client
 from .errors import BeyondTail, Conflict, IdReused, MetalogError, Restored, Trimmed
 from .lock import Lock
-from .queue import Job, Queue, QueueSize
+from .queue import Job, NewJob, Queue, QueueSize
 from .state import State
 from .values import Appended, Entry, HeldTag, Page, Position, Record
 
@@ -21,6 +21,7 @@ __all__ = [
     "Job",
     "Lock",
     "MetalogError",
+    "NewJob",
     "Page",
     "Position",
     "Queue",

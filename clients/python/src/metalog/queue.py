@@ -1,6 +1,7 @@
 """A queue whose consumers compete for its jobs."""
 
-from collections.abc import AsyncIterator, Iterator
+import json
+from collections.abc import AsyncIterator, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -8,10 +9,10 @@ from . import request
 from ._cursor import FOLLOW_WAIT_SECONDS, OUTAGE_PAUSE_SECONDS
 from ._dialogue import Dialogue, run
 from ._handover import json_of
-from ._naming import spelling_of
+from ._naming import characters_of, spelling_of
 from .async_client import AsyncClient
 from .client import Client
-from .errors import MetalogError
+from .errors import MetalogError, invalid
 from .values import Appended
 
 
@@ -23,6 +24,15 @@ class QueueSize:
     leased: int
     delayed: int
     oldest_age: float
+
+
+@dataclass(frozen=True)
+class NewJob:
+    """The arguments of one `put`, for `put_many`."""
+
+    body: Any
+    id: str | None = None
+    delay: float = 0
 
 
 @dataclass(frozen=True)
@@ -99,6 +109,34 @@ class Queue:
 
         return run(self.client, dialogue())
 
+    def put_many(self, jobs: Iterable[NewJob], *, timeout: float | None = None) -> Any:
+        """Adds up to 100 jobs, each as `put` does, and returns for each whether it was a duplicate.
+
+        If it fails, some may have been put, so repeat it with the same IDs.
+        """
+        body = b'{"jobs":[%b]}' % b",".join(map(_json_of_new, jobs))
+        put = request.api("POST", "/v1/queues/put-many", {"name": self.name}, body, timeout=timeout)
+
+        def dialogue() -> Dialogue[list[bool]]:
+            return list((yield put)["duplicates"])
+
+        return run(self.client, dialogue())
+
+    def ack_many(self, jobs: Iterable[Job], *, timeout: float | None = None) -> Any:
+        """Says that up to 100 of this queue's jobs are done. Returns those that had become dead letters."""
+        given = list(jobs)
+        if not all(isinstance(job, Job) and job.queue.name == self.name for job in given):
+            raise invalid(f"a job isn't one of the queue '{self.name}'")
+        body = json.dumps({"receipts": [job.receipt for job in given]})
+
+        def dialogue() -> Dialogue[list[Job]]:
+            answer = yield request.api(
+                "POST", "/v1/queues/ack-many", {"name": self.name}, body, timeout=timeout
+            )
+            return [job for job in given if job.receipt in answer["dead"]]
+
+        return run(self.client, dialogue())
+
     def take(self, max: int = 1, *, wait: float = 0, timeout: float | None = None) -> Any:
         """Leases a list of up to `max` jobs. If there is none, it waits up to `wait` seconds."""
         return run(self.client, self._take(max, wait, timeout))
@@ -125,3 +163,15 @@ class Queue:
                 raise
         yield OUTAGE_PAUSE_SECONDS
         return []
+
+
+def _json_of_new(job: NewJob) -> bytes:
+    if not isinstance(job, NewJob):
+        raise invalid(f"each job must be a NewJob, not {type(job).__name__}")
+    text = b'{"body":' + json_of("the job", job.body)
+    if job.id is not None:
+        request.check_id(job.id)
+        text += b',"id":' + json.dumps(characters_of(job.id)).encode()
+    if job.delay != 0:
+        text += b',"delay":%a' % float(job.delay)
+    return text + b"}"
