@@ -256,10 +256,10 @@ class Cluster:
             return subprocess.CompletedProcess(words, 124, "", "timed out")
 
     def counters(self, *names):
-        """The sums over the storage nodes, since their last starts."""
+        """The sums over the nodes, since their last starts."""
         sums, tls = dict.fromkeys(names, 0), ssl.create_default_context(cafile=self.ca)
         tls.check_hostname = False  # The cluster's own authority is still required.
-        for node in self.of("storage"):
+        for node in self.of("storage", "engine"):
             with contextlib.suppress(OSError):
                 url = f"https://{node.ip}:7401/metrics"
                 text = urllib.request.urlopen(url, timeout=5, context=tls).read().decode()

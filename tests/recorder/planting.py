@@ -437,7 +437,7 @@ def plant(events, only=()):
             ),
             lambda e, all: e["ok"].__setitem__(1, e["ok"][0] - 10),
         ),
-        "limit exceeded": (op("limit.call"), lambda e, all: all.extend([e] * 4)),
+        "limit exceeded": (op("limit.call"), lambda e, all: all.extend([e] * log.shape["places"])),
         "held tag not listed": (
             lambda e: e["op"] == "held" and e["prefix"] == "x/" and "ok" in e,
             lambda e, all: e.update(ok=[h for h in e["ok"] if "/h/" not in h[0]]),

@@ -134,6 +134,7 @@ def draw_shape(rng, overrides):
             limits=rng.random() < 0.5,
             continuous=rng.random() < 0.4,
             versions=rng.random() < 0.5,
+            places=rng.choice([4, 24]),
         )
         | overrides
         | dict(set=settings | overrides.get("set", {}))
@@ -478,7 +479,7 @@ def run(folder, seed, shape, seconds):
             workflow_calls.finish(c, Caller(c, "flows-end", seed, shared, c.engines, 20))
         problems = problems or read_everything(c, seed, shared, 0)
         counters = "log_disk_reads", "storage_fetches", "storage_page_answers", "storage_page_reads"
-        note(op="counters", counts=c.counters(*counters))
+        note(op="counters", counts=c.counters(*counters, "dispatcher_loans"))
         if (
             bench and not shape["trims"] and not shape["size"]
         ):  # It checks its own answers, but knows of no trim other than by age.

@@ -172,7 +172,7 @@ class Servers:
             workflow.register(
                 caller.sdk, prefix, url, call_timeout=3, concurrency=16, version=str(n), share=33
             )
-        workflow.set_limit(caller.sdk, "xw/", "bank", concurrency=3)
+        workflow.set_limit(caller.sdk, "xw/", "bank", concurrency=3 if c.shape["places"] < 8 else 16)
 
     def start(self, n):
         with open(f"{self.c.dir}/server{n}.log", "a") as log:

@@ -43,6 +43,12 @@ class SmallDisks:
             for shard in shards:
                 self.log.append(self.tags[shard], data, hold=hold and number == 0)
 
+    def fill_and_trim(self, shard, mib):
+        """In small parts, since a pass leaves a large stretch of held records in the log."""
+        for done in range(0, mib, 25):
+            self.fill([shard], min(25, mib - done), hold=True)
+            self.trim()
+
     def trim(self):
         """Trims everything, and waits until the held records have left the log."""
         self.log.trim(self.log.tail() + 1)

@@ -10,9 +10,7 @@ from kit.rooms import SmallDisks
 
 disks = SmallDisks(storage=4, shards=4)
 c = disks.nodes
-disks.fill([0], 100, hold=not CONTROL)
-if not CONTROL:
-    disks.trim()
+disks.fill([0], 100) if CONTROL else disks.fill_and_trim(0, 100)
 disks.fill([1, 2, 3], 23)
 given(c.healthy(), f"the cluster isn't healthy: {disks.percent_used()}")
 time.sleep(2)

@@ -13,9 +13,7 @@ c, homes = disks.nodes, [set(disks.replicas(shard)) for shard in range(4)]
 beside = [shard for shard in (1, 2, 3) if homes[shard] == homes[0]]
 apart = [shard for shard in (1, 2, 3) if not homes[shard] & homes[0]]
 given(len(beside) == 1 and len(apart) == 2, f"the nodes aren't in two groups: {homes}")
-disks.fill([0], 95, hold=not CONTROL)
-if not CONTROL:
-    disks.trim()
+disks.fill([0], 95) if CONTROL else disks.fill_and_trim(0, 95)
 for _ in range(2000):
     disks.log.append(disks.tags[beside[0]], "x")
 disks.fill(apart, 70)
