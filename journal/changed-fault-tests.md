@@ -742,9 +742,10 @@ The new story of a failover's reads was cut from 23 records to 21 after it gave 
 The random runs' audit [no longer demands a trim](bugs-found-by-simulation.md#two-stalls-in-100000-seeds-of-060) from a new leader while all its sets of witnesses are down. It demands it once they are back.
 
 ## Covered cases that had gone stale
-Running the `covered` cases as a set showed three whose scenes the product no longer allows. The model that changed them wrote none of the product.
+Running the `covered` cases as a set showed four whose scenes the product no longer allows. The model that changed them wrote none of the product.
 
 | case | change | verdict |
 | --- | --- | --- |
 | `held-records-stop-a-rebuild-that-fits`, `rebuild-of-held-records-fills-a-node` | They fill and trim in parts of 25 MiB, since a pass now leaves a larger held stretch in the log. | As strict: the same records end in the held files, and the verdicts are unchanged. |
 | `restarted-leader-that-misses-storage-stays` | The cut-off sequencer needn't win an election. | Without witnesses it can't. The cluster must still serve after each of the 30 restarts. |
+| `sequencer-restarts-lock-storage-out` | It is deleted. | No sequencer is elected while storage is down, so it hung. `ManyStarts.LockNoStorageNodeOut` has the scene that is left. |

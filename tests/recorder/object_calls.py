@@ -8,6 +8,7 @@ answer.
 import collections
 import itertools
 import os
+import re
 import sys
 import threading
 import time
@@ -43,6 +44,7 @@ class User:
         import metalog
 
         self.m, self.me, self.rng, self.sent, self.puts = metalog, caller, caller.rng, [], []
+        self.taken = []
         self.state, self.transition = state_for(caller.sdk, caller.write)
 
     def id(self):
@@ -118,17 +120,47 @@ class User:
             seconds=sum(seconds),
         )
 
+    def new_put(self, name):
+        delay = self.rng.choice([0, 0, 0, 0, 0.3, 2]) * (not self.me.c.shape["clocks"])
+        self.puts = [*self.puts[-20:], (name, self.id(), delay)]
+        return self.puts[-1]
+
+    def put_many(self, name):
+        """It is noted as a put of each job. An error that names IDs says that the others are put."""
+        old = [it for it in self.puts if it[0] == name]
+        puts = self.rng.sample(old, min(len(old), self.rng.choice([0, 0, 1, 4])))
+        puts += [self.new_put(name) for _ in range(self.rng.choice([not puts, 2, 6]))]
+        self.rng.shuffle(puts)
+        jobs = [self.m.NewJob([id], id, delay) for _, id, delay in puts]
+        e = self.call("queue.put_many", lambda: self.m.Queue(self.me.sdk, name).put_many(jobs), queue=name)
+        named = re.search(r"every job is put, except for the IDs (.*?): ", e.get("message", ""))
+        for _, id, delay in puts:
+            if "ok" in e or (named and f'"{id}"' not in named[1]):
+                answer = dict(ok=True)
+            else:
+                is_its_own = not named or "," not in named[1]
+                answer = dict(error=e["error"] if is_its_own else "unavailable", outcome=e["outcome"])
+            self.me.write(op="queue.put", queue=name, id=id, delay=delay, t0=e["t0"], t1=e["t1"], **answer)
+
+    def ack_many(self, jobs):
+        queue = jobs[0].queue
+        e = self.call("queue.ack_many", lambda: [job.receipt for job in queue.ack_many(jobs)])
+        for job in jobs:
+            if "ok" not in e:
+                answer = dict(error=e["error"], outcome=e["outcome"])
+            else:
+                answer = dict(error="conflict") if job.receipt in e["ok"] else dict(ok=None)
+            answer |= dict(queue=queue.name, id=job.id, receipt=job.receipt, t0=e["t0"], t1=e["t1"])
+            self.me.write(op="queue.settle", how="ack", seconds=0, **answer)
+
     def use_queues(self):
         rng, name = self.rng, self.rng.choice(QUEUES)
-        if rng.random() < 0.65:
-            if not self.puts or rng.random() < 0.9:
-                self.puts = [
-                    *self.puts[-20:],
-                    (name, self.id(), rng.choice([0, 0, 0, 0, 0.3, 2]) * (not self.me.c.shape["clocks"])),
-                ]
-                name, id, delay = self.puts[-1]
-            else:
-                name, id, delay = rng.choice(self.puts)
+        in_batches = "upgrade" not in self.me.c.shape and rng.random() < 0.25
+        if rng.random() < 0.65 - 0.25 * in_batches:
+            if in_batches:
+                return self.put_many(name)
+            is_new = not self.puts or rng.random() < 0.9
+            name, id, delay = self.new_put(name) if is_new else rng.choice(self.puts)
             return self.call(
                 "queue.put",
                 lambda: list(self.m.Queue(self.me.sdk, name).put([id], id=id, delay=delay)),
@@ -136,7 +168,13 @@ class User:
                 id=id,
                 delay=delay,
             )
-        for job in self.take(name, rng.choice([1, 3, 8]), rng.choice([0, 0, 0.3]), rng.choice([0.3, 1, 2])):
+        jobs = self.take(name, rng.choice([1, 3, 8]), rng.choice([0, 0, 0.3]), rng.choice([0.3, 1, 2]))
+        if in_batches:  # With some old deliveries, which may be done, dead or another's by now.
+            late = [job for job in self.taken if job.queue.name == name]
+            jobs += rng.sample(late, min(len(late), rng.choice([0, 3])))
+            return jobs and self.ack_many(jobs)
+        self.taken = [*self.taken[-40:], *jobs]
+        for job in jobs:
             x = rng.random()
             if x < 0.15:
                 for _ in range(rng.choice([1, 2])):
@@ -255,6 +293,7 @@ def check(c):
                 "key.change": ("reducer", "trimmed"),
                 "key.erase": ("conflict", "trimmed"),
                 "queue.put": ("trimmed", "id_reused"),
+                "queue.put_many": ("trimmed", "id_reused"),
                 "lock.renew": ("conflict",),
             }.get(op, ("conflict",) * (e.get("how") in ("extend", "ack")))
             "error" in e and need(
