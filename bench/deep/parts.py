@@ -5,6 +5,7 @@ import time
 
 from deep_rate import begun_in, find_deep_rate, resumes_in, slow_in
 from rig import KEPT_SHARE, STEPS_FOR_A_SHIPMENT, Report, Rig
+from timesheet import timesheet
 from watching import eventually
 
 LEAST_DEPTH = 10
@@ -56,8 +57,9 @@ def beside(figures: Report) -> str:
 
 
 class Parts:
-    def __init__(self, rig: Rig, seconds: float) -> None:
+    def __init__(self, rig: Rig, seconds: float, timesheets: list[str]) -> None:
         self.rig = rig
+        self.timesheets = timesheets
         self.seconds = seconds
         self.results: Report = {}
         self.epochs = rig.epochs()
@@ -68,15 +70,18 @@ class Parts:
         figures = self.results[name] = figures_of(slices) | further | {"failovers": self.epochs - earlier}
         troubles = "".join(f"; {figures[kind]} {kind}" for kind in ("errors", "failovers") if figures[kind])
         print(f"{name}: {line} | {beside(figures)}{troubles}", flush=True)
+        if any(word in name for word in self.timesheets) and slices and "spent" in slices[0]:
+            print(timesheet(slices), flush=True)
 
-    def age(self, flags: str) -> None:
-        """The first trim comes early, so that its long pass overlaps the rest of the ageing."""
+    def age(self, flags: str, turns: float) -> None:
+        """The retention keeps less than a turn, so passes have begun by the second half of the next."""
         rig = self.rig
-        steps = rig.live * STEPS_FOR_A_SHIPMENT
+        steps = int(rig.live * STEPS_FOR_A_SHIPMENT * turns)
         half = f"--functions {min(AGEING_FUNCTIONS_FOR_A_LOOP * rig.loops, rig.live // 8)} age {flags}"
-        halves = [rig.bench(f"{half} --steps {steps // 2}")]
-        rig.cluster.run(f"trim --before {max(int(steps * (1 - KEPT_SHARE)), rig.status()['trimmed_before'])}")
-        halves.append(rig.bench(f"{half} --steps {steps // 2}"))
+        halves = [rig.timed_bench(f"{half} --steps {steps // 2}")]
+        first_trim = int(rig.live * STEPS_FOR_A_SHIPMENT * (1 - KEPT_SHARE))
+        rig.cluster.run(f"trim --before {max(first_trim, rig.status()['trimmed_before'])}")
+        halves.append(rig.timed_bench(f"{half} --steps {steps // 2}"))
         if any(report["errors"] for report in halves):
             raise RuntimeError(f"the ageing failed: {halves[0]['first_error'] or halves[1]['first_error']}")
         self.note("ageing", f"{steps} steps in {sum(report['seconds'] for report in halves):.0f} s", halves)
@@ -87,13 +92,14 @@ class Parts:
         print(
             f"log: {depth['log_bytes'] / 1e9:.1f} GB, "
             f"{depth['times_the_caches']:.0f} times the caches{verdict}; "
-            f"{depth['disk_bytes'] / 1e9:.1f} GB on disk, {depth['memory_bytes'] / 1e9:.1f} GB of memory",
+            f"{depth['disk_bytes'] / 1e9:.1f} GB on disk, {depth['memory_bytes'] / 1e9:.1f} GB of memory; "
+            f"passes wrote {depth['passed_bytes'] / 1e9:.1f} GB",
             flush=True,
         )
 
     def closed_loop(self, name: str = "closed loop", flags: str = "") -> None:
         functions = min(FUNCTIONS_FOR_A_LOOP * self.rig.loops, self.rig.live // 8)
-        report = self.rig.bench(f"--functions {functions} --warmup 1 --seconds {self.seconds} {flags}")
+        report = self.rig.timed_bench(f"--functions {functions} --seconds {self.seconds} {flags}", warmup=1)
         line = f"{report['steps_per_s']:.0f} steps/s, read p99 {report['read_ms']['p99']:.0f} ms"
         self.note(name, line, [report])
 
@@ -110,9 +116,8 @@ class Parts:
 
     def deep_rate(self, share: float, first_rate: float) -> int:
         def offer(rate: int, seconds: float) -> Report:
-            warmup = self.seconds / 80
             load = f"--rate {rate} --functions 200 --cold {share}"
-            return self.rig.bench(f"{load} --warmup {warmup} --seconds {seconds}")
+            return self.rig.timed_bench(f"{load} --seconds {seconds}", warmup=self.seconds / 80)
 
         search = find_deep_rate(offer, first_rate, share, self.seconds)
         resumes = resumes_in(search.slices)
@@ -133,7 +138,7 @@ class Parts:
 
     def resumes(self, name: str, flags: str = "") -> None:
         sample = f"--least 18 --most 22 --replays {self.scaled(SAMPLE)}"
-        report = self.rig.bench(f"--functions 64 {flags} resume {sample}")
+        report = self.rig.timed_bench(f"--functions 64 {flags} resume {sample}")
         self.note(name, f"{report['steps']} resumes, p99 {report['cold_resume_ms']['p99']:.0f} ms", [report])
 
     def await_quiet(self) -> None:
@@ -165,7 +170,7 @@ class Parts:
     def herd(self) -> None:
         """A resume that times out counts as an error, and begins again."""
         count = self.scaled(HERD)
-        report = self.rig.bench(f"--functions {count} resume --replays {count}")
+        report = self.rig.timed_bench(f"--functions {count} resume --replays {count}")
         rate, done = report["steps_per_s"] or 0, report["steps"]
         restart = self.results["restart_seconds"]
         self.note(

@@ -14,6 +14,7 @@ from typing import Any
 sys.path.append(str(Path(__file__).resolve().parents[1] / "machine"))
 from cluster import Cluster, fresh_cluster
 from page_cache import Evictor
+from timesheet import Counts, take_counts
 
 Report = dict[str, Any]
 
@@ -69,6 +70,18 @@ class Rig:
     def epochs(self) -> int:
         return sum(shard["epoch"] for shard in self.status()["shards"])
 
+    def counts(self) -> Counts:
+        nodes = self.status()["nodes"]
+        running = [node["name"] for node in nodes if node["role"] == "storage" and node.get("pid")]
+        return take_counts(nodes, self.cluster.folder, [self.cluster.metrics_of(name) for name in running])
+
+    def timed_bench(self, flags: str, warmup: float = 0) -> Report:
+        """Also counts what the run has spent."""
+        before = self.counts()
+        report = self.bench(f"--warmup {warmup} {flags}")
+        spent = {name: count - before[name] for name, count in self.counts().items()}
+        return report | {"spent": spent, "warmup_steps": warmup * (report["steps_per_s"] or 0)}
+
     def bench(self, flags: str) -> Report:
         """Failed calls are a result, but a wrong answer ends everything."""
         command = [*self.command, "--seed", str(next(self.seeds)), *flags.split()]
@@ -93,6 +106,7 @@ class Rig:
             "times_the_caches": log_bytes / cache_bytes,
             "disk_bytes": int(usage.stdout.split()[-2]),
             "memory_bytes": metrics["process_resident_memory_bytes"],
+            "passed_bytes": metrics["storage_held_written_bytes_total"],
             "trimmed_before": self.status()["trimmed_before"],
         }
 

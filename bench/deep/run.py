@@ -39,13 +39,17 @@ def parse() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--seconds", type=float, default=20, help="how long each result must hold")
     add("--live", type=int, default=FULL_SIZE, help="shipments for each loop of a storage node")
-    add("--age-without-reads", action="store_true", help="quicker for 0.5.0, whose disks reads don't change")
+    add("--age-without-reads", action="store_true", help="as after a bulk load, and much quicker")
+    add("--turns", type=float, default=1.5, help="how long the ageing is, in steps of 32 for each shipment")
+    add("--where", nargs="+", default=[], help="say where the time went, in results whose names have these")
     add("--up", default="--cores 6", help="flags of `metalog up`, as in --up='--cores 24'")
     add("--bench", default="", help="further flags of `metalog bench`")
     add("--report", type=path, help="a file for all figures, as JSON")
     arguments = parser.parse_args()
     if arguments.live < 1000 or arguments.seconds < 0.2 or arguments.seed < 0:
         parser.error("--live must be at least 1000, --seconds at least 0.2, and --seed at least 0")
+    if not 1 <= arguments.turns <= 100:
+        parser.error("--turns must be from 1 to 100")
     if not all(0 < share <= 1 for share in arguments.shares):
         parser.error("--shares must be above 0, and at most 1")
     if "kills" in arguments.only and not ("rate" in arguments.only and HEADLINE_SHARE in arguments.shares):
@@ -66,8 +70,8 @@ def main() -> None:
         seed=arguments.seed,
     )
     with scaled_cluster(setup) as rig:
-        parts = Parts(rig, arguments.seconds)
-        parts.age("" if arguments.age_without_reads else "--reads")
+        parts = Parts(rig, arguments.seconds, arguments.where)
+        parts.age("" if arguments.age_without_reads else "--reads", arguments.turns)
         if {"closed", "rate"} & set(arguments.only):
             parts.closed_loop()
         if "rate" in arguments.only:
