@@ -9,6 +9,10 @@
 
 namespace metalog {
 
+inline uint64_t padded_to_blocks(uint64_t size_bytes) {
+  return (size_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
+
 struct FreeBlockMemory {
   void operator()(char* memory) const { std::free(memory); }
 };

@@ -26,11 +26,10 @@ struct Chunk {
   Bytes body;
 };
 
-size_t whole_blocks(size_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
-size_t stored_size(const Chunk& chunk) { return whole_blocks(sizeof(uint64_t) + encoded_size(chunk)); }
+size_t stored_size(const Chunk& chunk) { return padded_to_blocks(sizeof(uint64_t) + encoded_size(chunk)); }
 
 std::span<char> allocate_zeros(BlockMemory& memory, size_t size_bytes) {
-  memory = allocate_block_memory(whole_blocks(size_bytes));
+  memory = allocate_block_memory(padded_to_blocks(size_bytes));
   std::memset(memory.get(), 0, size_bytes);
   return {memory.get(), size_bytes};
 }
@@ -179,7 +178,7 @@ std::shared_ptr<File> make_if_missing(Disk& disk, const std::string& name, uint6
 }  // namespace
 
 LogFile::LogFile(Env& env, size_t file_bytes, std::function<void()> on_durable)
-    : env_(env), file_bytes_(whole_blocks(file_bytes)), on_durable_(std::move(on_durable)) {}
+    : env_(env), file_bytes_(padded_to_blocks(file_bytes)), on_durable_(std::move(on_durable)) {}
 
 Result<LogFile::Bodies> LogFile::recover(const std::function<bool(std::span<const std::string>)>& vouch) {
   Bodies bodies;

@@ -17,10 +17,6 @@ constexpr size_t kMostReadsInFlight = 96;
 constexpr size_t kKeptReadBytes = 4 * kBlockBytes;
 constexpr Duration kRetryDelay = 200ms;
 
-uint64_t whole_blocks(uint64_t size_bytes) {
-  return (size_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-}
-
 }  // namespace
 
 PageFiles::PageFiles(Env& env, const PageOptions& options)
@@ -137,7 +133,7 @@ void PageFiles::end_stripe(const Shared& file) {
 // No block is written twice, so a power cut tears only what is new, and a sweep needn't mind the writer.
 void PageFiles::seal(const Shared& file) {
   if (file->unwritten.empty() || file->unwritten.back().ticket != 0) return;
-  const size_t padding_bytes = whole_blocks(file->end) - file->end;
+  const size_t padding_bytes = padded_to_blocks(file->end) - file->end;
   std::memset(extend(file, padding_bytes), 0, padding_bytes);
   file->unwritten.back().ticket = ++tickets_;
   write(file);
@@ -213,7 +209,7 @@ void PageFiles::read(const Shared& file, uint64_t offset, size_t size_bytes, std
 }
 
 void PageFiles::issue(Read& read) {
-  const size_t size_bytes = whole_blocks(read.offset % kBlockBytes + read.size_bytes);
+  const size_t size_bytes = padded_to_blocks(read.offset % kBlockBytes + read.size_bytes);
   if (size_bytes > read.memory_bytes) read.memory = allocate_block_memory(read.memory_bytes = size_bytes);
   read.sweeps_done = read.file->sweeps_done;
   read.id = pending_reads_.begin();
@@ -235,7 +231,7 @@ void PageFiles::on_read(Read& read, const Status& status) {
   if (!status || read.file->is_removed) bytes = {};
   read.file.reset();
   std::exchange(read.done, nullptr)(read.check ? format_.content_of(bytes, *read.check) : bytes);
-  if (read.memory_bytes > kKeptReadBytes || idle_reads_.size() > kMostReadsInFlight) read = {};
+  if (read.memory_bytes > kKeptReadBytes || idle_reads_.size() > 2 * kMostReadsInFlight) read = {};
   idle_reads_.push_back(&read);
 }
 

@@ -42,10 +42,6 @@ struct SlotRecord {
   PackedSlot slot;
 };
 
-uint64_t whole_blocks(uint64_t size_bytes) {
-  return (size_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-}
-
 std::map<uint64_t, std::string> list_files(Disk& disk) {
   std::map<uint64_t, std::string> files;
   const auto names = disk.list();
@@ -79,7 +75,7 @@ struct TableJournal::Commit {
       file = *opened;
     }
     const std::string bytes = with_checksum({format_of(cluster), encoded(head).append(records.view())});
-    size_bytes = whole_blocks(bytes.size());
+    size_bytes = padded_to_blocks(bytes.size());
     const BlockMemory memory = allocate_block_memory(size_bytes);
     std::memset(memory.get() + bytes.copy(memory.get(), size_bytes), 0, size_bytes - bytes.size());
     const Status status = file->write(offset, {memory.get(), size_bytes});
@@ -112,7 +108,7 @@ void TableJournal::load(const std::string& name, bool loads) {
   for (uint64_t offset = 0; loads && size && offset < *size;) {
     if (!(*file)->read(offset, {first.get(), kBlockBytes})) return;
     const size_t head_bytes = encoded_size(FileFormat());
-    const uint64_t size_bytes = whole_blocks(
+    const uint64_t size_bytes = padded_to_blocks(
         encoded_size(Envelope()) + metalog::load<uint32_t>(first.get() + head_bytes) + sizeof(uint64_t));
     if (size_bytes > *size - offset) return;
     const BlockMemory memory = allocate_block_memory(size_bytes);
