@@ -131,6 +131,7 @@ class Router {
     } else if (queued) {
       tries.replica = reply.route.replica;
       tries.answer = Tries::Answer::kQueued;
+      if (tries.shard < choices_.size()) choices_[tries.shard].deep_until = env_.now + kDeepTime;
     } else if (reply.route.replica == tries.replica) {
       tries.answer = tries.count == 1 ? Tries::Answer::kTooOld : Tries::Answer::kNone;
     }
@@ -151,6 +152,7 @@ class Router {
   // A direct try costs a connection, so it is rare, and in a large cluster rarer still.
   static constexpr unsigned kTimeoutsForEachDirectTry = 8;
   static constexpr Duration kLargeAnswerTime = 40ms;
+  static constexpr Duration kDeepTime = 10s;
   static constexpr size_t kLargeAnswerBytes = 256 * kKiB;
 
   // What all first tries of a turn have in common.
@@ -164,6 +166,7 @@ class Router {
   struct Choice {
     Time turn = kNever;
     Address replica{};
+    Time deep_until;
   };
 
   struct Missed {
@@ -171,6 +174,9 @@ class Router {
     Time until;
   };
 
+  // Its fetches have lately had to wait for the disk. A replica without pages would then take a read for each
+  // record, which is worse than a slow one with them.
+  bool is_deep(ShardId shard) const { return env_.now < choices_[shard].deep_until; }
   bool misses(Address relay, Address replica) const;
   Address detour_to(Address replica, unsigned timeouts);
   bool has_own_gateways() const { return relay_ == Address() && gateways_.any(); }
@@ -181,8 +187,8 @@ class Router {
   }
   // False if the shard has no replicas yet.
   bool choose(ShardId id, Tries& tries, bool hot);
-  Address first_choice(const ShardState& shard, bool hot);
-  Address next_choice(const ShardState& shard, const Tries& tries);
+  Address first_choice(ShardId id, const ShardState& shard, bool hot);
+  Address next_choice(ShardId id, const ShardState& shard, const Tries& tries);
   void hang_up_on_replicas();
 
   Env& env_;

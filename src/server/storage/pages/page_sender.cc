@@ -1,5 +1,6 @@
 #include "server/storage/pages/page_sender.h"
 
+#include "server/ordering/succession.h"
 #include "server/storage/pages/page_store.h"
 
 namespace metalog::storage {
@@ -16,19 +17,6 @@ constexpr size_t kMostSlotsInRound = 16'384;
 constexpr size_t kMostChanged = 16 * kMostSlotsInRound;
 // Replication comes first on a slow network.
 constexpr size_t kMostBacklogBytes = 256 * kKiB;
-
-// The replicas in the order in which they should have the shard's pages. It is the same under every primary,
-// so a failover and the way back both stay within the first two.
-//
-// The first replica is the one that the placement means to lead. The others follow by their addresses, upward
-// for half of the shards and downward for the rest, so that a lost node's shards go to more than one peer.
-std::vector<Address> order_of_succession(ShardId id, const ShardState& shard) {
-  std::vector<Address> order = shard.replicas;
-  if (order.empty()) return order;
-  id % 2 == 0 ? std::ranges::sort(order) : std::ranges::sort(order, std::greater());
-  std::rotate(order.begin(), std::ranges::find(order, shard.replicas.front()), order.end());
-  return order;
-}
 
 }  // namespace
 
