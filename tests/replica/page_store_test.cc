@@ -218,6 +218,23 @@ TEST_F(APageStore, SweepsByReadingLittleAndSparesTheOtherPages) {
   EXPECT_EQ(count_readable(2000), 1998);
 }
 
+// A real disk may have taken the bytes before the sweep. The simulated one takes them last, so this counts.
+TEST_F(APageStore, ReadsAgainWhatASweepHasOvertaken) {
+  write_many(10);
+  checkpoint();
+  const sim::DiskOptions quick = host.disk().options;
+  host.disk().options.min_latency = host.disk().options.max_latency = 500ms;
+  std::optional<std::string> content;
+  store->start_read(kShard, store->find(kShard, key_of(3))->head, [&](Bytes bytes) { content = bytes; });
+  host.disk().options = quick;
+  ASSERT_TRUE(sweep(3));
+  ASSERT_FALSE(content.has_value());
+  const uint64_t reads = host.disk().counts().reads;
+  ASSERT_TRUE(world.run_until([&] { return content.has_value(); }));
+  EXPECT_EQ(host.disk().counts().reads, reads + 2);
+  EXPECT_EQ(content, "");
+}
+
 TEST_F(APageStore, GivesWayBeforeTheLogIsFullAndCountsAsItsRoom) {
   host.disk().options.capacity_bytes = 4 * kMiB;
   world.run_for(2s);

@@ -2,9 +2,10 @@
 // that stays the oldest shows a hang, however many later ones finish.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <optional>
-#include <set>
 
 #include "common/base/check.h"
 
@@ -14,14 +15,18 @@ class PendingReads {
  public:
   using Id = uint64_t;
 
-  Id begin() { return *ids_.insert(ids_.end(), next_++); }
-  void end(Id id) { CHECK(ids_.erase(id) == 1); }
+  Id begin() { return ids_.emplace_back(next_++); }
+  void end(Id id) {
+    const auto found = std::ranges::lower_bound(ids_, id);
+    CHECK(found != ids_.end() && *found == id);
+    ids_.erase(found);
+  }
 
   size_t size() const { return ids_.size(); }
-  std::optional<Id> oldest() const { return ids_.empty() ? std::nullopt : std::optional(*ids_.begin()); }
+  std::optional<Id> oldest() const { return ids_.empty() ? std::nullopt : std::optional(ids_.front()); }
 
  private:
-  std::set<Id> ids_;
+  std::deque<Id> ids_;  // Rising. Most end in about that order.
   Id next_ = 0;
 };
 

@@ -1,5 +1,6 @@
 // Tag pages after a failover or a move, and behind gateways.
 #include "server/storage/pages/mirror_messages.h"
+#include "server/storage/replica/messages.h"
 #include "sim/stories/story.h"
 
 namespace metalog::sim {
@@ -110,7 +111,7 @@ TEST_F(WarmPages, AFailoverGoesToTheSuccessorAndAnotherBackToTheReturnedNode) {
   EXPECT_EQ(&cluster.primary(0), &successor);
   EXPECT_LE(reads_for_a_resume(), kMostReads);
 
-  step(0, kShipments);
+  for (int round = 0; round < 3; ++round) step(0, kShipments);
   first.boot();
   cluster.run_for(4s);
   kill_primary();
@@ -159,12 +160,42 @@ TEST_F(WarmPages, AfterARestartOfAllTheColdNodeDoesNotGetTheShard) {
   EXPECT_LE(reads_for_a_resume(), kMostReads);
 }
 
+TEST_F(WarmPages, WhileThePrimaryIsSilentColdFetchesGoToTheOtherReplicaThatHasPages) {
+  const Node& cold = follower(false);
+  const double before = cold.host().metric("log_disk_reads_total");
+  for (const Node* primary : {&cluster.primary(0), &follower(true)}) {
+    make_primary(0, *primary);
+    const size_t filter = cluster.drop({.types = {wire::Fetch::kType}, .to = primary->loops});
+    EXPECT_LE(reads_for_a_resume(), kMostReads);
+    network().remove_filter(filter);
+  }
+  EXPECT_EQ(cold.host().metric("log_disk_reads_total"), before);
+}
+
+TEST_F(WarmPages, ASuccessorTakesNoPageThatIsAheadOfItsLog) {
+  const Node& successor = follower(true);
+  const size_t filter = cluster.hold({.types = {storage::Replicate::kType}, .to = successor.loops});
+  cluster.drop({.from = follower(false).loops, .to = successor.loops});
+  const size_t pulls = cluster.drop({.types = {storage::Pull::kType}, .from = successor.loops});
+  append("late", "first", {.hold = wire::HoldChange::kHold});
+  step(0, kShipments);
+  cluster.run_for(2s);
+  EXPECT_EQ(pages_on(cluster.primary(0)), kShipments + 1);
+  EXPECT_EQ(pages_on(successor), kShipments);
+  network().remove_filter(pulls);
+  network().remove_filter(filter);
+  network().release_held();
+  cluster.run_for(3s);
+  EXPECT_EQ(pages_on(successor), kShipments + 1);
+}
+
 TEST_F(WarmPages, TheyMoveWithTheShard) {
   const std::vector<Node*> old = cluster.nodes(Role::kStorage);
   for (size_t i = 0; i < old.size(); ++i)
     carry_out(cluster, wire::AddCommand{cluster.add_node(Role::kStorage).member});
   for (const Node* node : old) engine(0).insist(wire::Command(wire::RemoveCommand{node->member.name}));
   for (const Node* node : old) carry_out(cluster, wire::RemoveCommand{node->member.name});
+  cluster.drop({.types = {storage::PullPages::kType}});  // A new successor's copy would count as reads.
   EXPECT_LE(reads_for_a_resume(), kMostReads);
 }
 

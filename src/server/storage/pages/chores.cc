@@ -5,6 +5,12 @@ namespace {
 
 // For the whole loop. Each has about one read in flight.
 constexpr size_t kMostRunning = 32;
+constexpr size_t kMostCleaning = 16;
+// About one page in twelve outlasts its file, so this keeps well ahead.
+constexpr uint64_t kWritesForACleaning = 4;
+constexpr uint64_t kMostUnansweredWrites = 64 * kWritesForACleaning;
+// Without such writes, cleaning waits until no fetch has wanted a page from the disk for so long.
+constexpr Duration kQuietTime = 250ms;
 constexpr size_t kMostBegunInATurn = 256;
 // More would find their records gone from memory.
 constexpr size_t kMostToTend = 4096;
@@ -20,7 +26,10 @@ Chores::Chores(Context& context, const ReplicaLog& replica_log, Shelf& shelf, Fi
       history_(context, replica_log),
       cleaner_(context, replica_log.shard()) {}
 
-Chores::~Chores() { context_.page_memory.running_chores -= running_.size(); }
+Chores::~Chores() {
+  context_.page_memory.running_chores -= running_.size();
+  context_.page_memory.running_cleanings -= cleaning_.size();
+}
 
 void Chores::expect_birth(const TagKey& tag) {
   if (!unborn_.insert(slot_key(tag)).second) return;
@@ -33,13 +42,7 @@ void Chores::tend(uint64_t key) {
   if (to_tend_.size() < kMostToTend && tended_.insert(key).second) to_tend_.push_back(key);
 }
 
-// Cleaning comes first, since pages are lost if it falls behind.
 std::optional<Chores::Chore> Chores::next() {
-  if (!to_clean_.empty()) {
-    const uint64_t key = to_clean_.back();
-    to_clean_.pop_back();
-    return Chore{Chore::Kind::kCleaning, {key}};
-  }
   while (!births_.empty() && births_.front().position <= context_.log.end_position()) {
     const TagKey tag = births_.front().tag;
     births_.pop_front();
@@ -98,23 +101,56 @@ bool Chores::run_cleaning(CachedPage* cached) {
   return true;
 }
 
-void Chores::poll() {
-  size_t& running = context_.page_memory.running_chores;
-  if (!running_.empty() && seen_loads_ != context_.loads_finished())
-    running -= std::erase_if(running_, [this](const Chore& chore) { return run(chore); });
-  const auto is_cleaning = [](const Chore& chore) { return chore.kind == Chore::Kind::kCleaning; };
-  if (to_clean_.empty() && shelf_.is_keeper() && std::ranges::none_of(running_, is_cleaning))
-    cleaner_.poll(to_clean_);
+void Chores::begin_some(std::vector<Chore>& running, size_t& in_loop, size_t most, auto next) {
   // A replica with none may begin one, so that no shard keeps the others waiting.
   size_t begun = 0;
   for (std::optional<Chore> chore;
-       begun < kMostBegunInATurn && (running < kMostRunning || running_.empty()) && (chore = next());
-       ++begun) {
+       begun < kMostBegunInATurn && (in_loop < most || running.empty()) && (chore = next()); ++begun) {
     if (run(*chore)) continue;
-    running_.push_back(*chore);
-    ++running;
+    running.push_back(*chore);
+    ++in_loop;
   }
   if (begun == kMostBegunInATurn) context_.wake_at(context_.env.now);
+}
+
+// Only writes make files fill up, so they set the pace. In a burst, the cleaner's reads would hold up users'.
+void Chores::clean() {
+  PageMemory& memory = context_.page_memory;
+  answered_writes_ =
+      std::max(answered_writes_ + kMostUnansweredWrites, shelf_.writes()) - kMostUnansweredWrites;
+  if (to_clean_.empty() && cleaning_.empty() && shelf_.is_keeper()) cleaner_.poll(to_clean_);
+  if (to_clean_.empty()) return;
+  const auto begin_while = [&](auto may_go_on) {
+    begin_some(cleaning_, memory.running_cleanings, kMostCleaning, [&]() -> std::optional<Chore> {
+      if (to_clean_.empty() || !may_go_on()) return std::nullopt;
+      const uint64_t key = to_clean_.back();
+      to_clean_.pop_back();
+      return Chore{Chore::Kind::kCleaning, {key}};
+    });
+  };
+  const auto always = [] { return true; };
+  if (context_.page_store.is_short_of_room()) {
+    begin_while(always);
+  } else if (context_.due(memory.cold_until + kQuietTime) && context_.may_work_in_background()) {
+    context_.in_background([&] { begin_while(always); });
+  }
+  begin_while([&] {
+    const bool is_earned = answered_writes_ + kWritesForACleaning <= shelf_.writes();
+    answered_writes_ += is_earned ? kWritesForACleaning : 0;
+    return is_earned;
+  });
+  if (to_clean_.empty() && cleaning_.empty()) context_.wake_at(context_.env.now);
+}
+
+void Chores::poll() {
+  PageMemory& memory = context_.page_memory;
+  if (seen_loads_ != context_.loads_finished()) {
+    const auto finish = [this](const Chore& chore) { return run(chore); };
+    memory.running_chores -= std::erase_if(running_, finish);
+    memory.running_cleanings -= std::erase_if(cleaning_, finish);
+  }
+  begin_some(running_, memory.running_chores, kMostRunning, [this] { return next(); });
+  clean();
   seen_loads_ = context_.loads_finished();
 }
 

@@ -22,7 +22,9 @@ class Chores {
   void tend(uint64_t key);
 
   void poll();
-  bool is_idle() const { return running_.empty() && to_tend_.empty() && to_clean_.empty(); }
+  bool is_idle() const {
+    return running_.empty() && to_tend_.empty() && cleaning_.empty() && to_clean_.empty();
+  }
 
  private:
   struct Chore {
@@ -36,7 +38,11 @@ class Chores {
     uint64_t position = 0;  // Of the log's end, when it is due.
   };
 
+  // A birth or a tending.
   std::optional<Chore> next();
+  // `in_loop` counts those of their kind that run on the whole loop.
+  void begin_some(std::vector<Chore>& running, size_t& in_loop, size_t most, auto next);
+  void clean();
   // False if it waits for a load.
   bool run(const Chore& chore);
   // These may drop the page.
@@ -55,6 +61,8 @@ class Chores {
   boost::unordered_flat_set<uint64_t> tended_;  // Those, and the ones that are running.
   std::vector<uint64_t> to_clean_;
   std::vector<Chore> running_;
+  std::vector<Chore> cleaning_;   // Apart from those, which must finish while their records are in memory.
+  uint64_t answered_writes_ = 0;  // Of the shelf's, by cleanings.
   uint64_t seen_loads_ = 0;
 };
 

@@ -28,7 +28,8 @@ void Cleaner::choose_files() {
        {std::pair(PageStream::kBrief, slack * heads),
         std::pair(PageStream::kLasting, slack * chunks + kSlackIfShortOfRoom * heads)}) {
     uint64_t left = 0;
-    for (const PageFile& file : files) left += file.stream == stream ? file.size_bytes : 0;
+    // The open files count, or a restart or a failover would start a round by closing them.
+    for (const PageFile& file : store.files(shard_)) left += file.stream == stream ? file.size_bytes : 0;
     if (static_cast<double>(left) <= allowed) continue;
     const uint64_t goal = std::min(static_cast<uint64_t>(allowed), left - left / kRoundsForAStream);
     for (const PageFile& file : files) {

@@ -4,12 +4,18 @@
 
 namespace metalog::storage {
 
-bool Page::assign(PageHead head, std::string buffer) {
+bool Page::assign(const PageHead& head, std::string buffer) {
   facts = head.facts;
-  chunks_ = std::move(head.chunks);
+  chunks_.assign(head.chunks.begin(), head.chunks.end());
   missing_ = chunks_.size();
   items_ = std::move(buffer.assign(head.items));
   return find_places();
+}
+
+void Page::get_head(PageHead& head) const {
+  head.facts = facts;
+  head.chunks.assign(chunks_.begin(), chunks_.end());
+  head.items = items(first_unchunked(), count());
 }
 
 bool Page::find_places() {
@@ -29,7 +35,7 @@ size_t Page::first_after(SeqNum seq) const {
 }
 
 size_t Page::memory_bytes() const {
-  return items_.capacity() + count() * sizeof(Place) + chunks_.capacity() * sizeof(PageChunk);
+  return items_.capacity() + count() * sizeof(Place) + chunks_.size() * sizeof(PageChunk);
 }
 
 void Page::add(SeqNum seq, uint64_t time_ms, Bytes record) {
@@ -58,14 +64,14 @@ uint32_t Page::chunk_bytes() const {
 }
 
 std::span<const PageChunk> Page::missing_after(SeqNum seq) const {
-  const auto missing = std::span(chunks_).first(missing_);
+  const auto missing = chunks().first(missing_);
   return {std::ranges::upper_bound(missing, seq, {}, &PageChunk::last), missing.end()};
 }
 
-bool Page::add_missing(std::string items, size_t chunks) {
+bool Page::add_missing(std::string& items, size_t chunks) {
   CHECK(chunks <= missing_);
   missing_ -= chunks;
-  items_ = std::move(items.append(items_));
+  items_.swap(items.append(items_));
   return find_places();
 }
 

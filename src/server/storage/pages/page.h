@@ -47,10 +47,10 @@ struct PageHead {
 class Page {
  public:
   // False if the items are malformed, or don't rise. They are copied into `buffer`.
-  [[nodiscard]] bool assign(PageHead head, std::string buffer);
+  [[nodiscard]] bool assign(const PageHead& head, std::string buffer);
   std::string take_buffer() && { return std::move(items_); }
   // Of the records that no chunk has.
-  PageHead head() const { return {facts, chunks_, items(first_unchunked(), count())}; }
+  void get_head(PageHead& head) const;
 
   // These go by the records that are in memory, which are the newest.
   size_t count() const { return places_.size(); }
@@ -62,17 +62,21 @@ class Page {
   size_t first_unchunked() const { return chunks_.empty() ? 0 : first_after(chunks_.back().last); }
   size_t memory_bytes() const;
 
+  // Moves its records to the buffer, and gives back the one that had them.
+  std::string move_to(std::string buffer) { return std::exchange(items_, std::move(buffer.assign(items_))); }
+  size_t spare_bytes() const { return items_.capacity() - items_.size(); }
   // It must be the newest.
   void add(SeqNum seq, uint64_t time_ms, Bytes record);
   // Gives up all records, so that the page begins after this number.
   void restart_after(SeqNum seq);
 
-  std::span<const PageChunk> chunks() const { return chunks_; }
+  std::span<const PageChunk> chunks() const { return {chunks_.data(), chunks_.size()}; }
   uint32_t chunk_bytes() const;
   // The chunks that aren't in memory, and that have records past this number.
   std::span<const PageChunk> missing_after(SeqNum seq) const;
-  // Takes the content of the last so many that are missing. False as for `assign`.
-  [[nodiscard]] bool add_missing(std::string items, size_t chunks);
+  // Takes the content of the last so many that are missing. False as for `assign`. It leaves
+  // its old buffer in `items`.
+  [[nodiscard]] bool add_missing(std::string& items, size_t chunks);
   // It has the oldest records that had no chunk.
   void add_chunk(const PageChunk& chunk) { chunks_.push_back(chunk); }
   // The chunks that are in memory will be written again, together with the head's records.
@@ -90,7 +94,7 @@ class Page {
   size_t offset(size_t index) const { return index < count() ? places_[index].offset : items_.size(); }
   [[nodiscard]] bool find_places();
 
-  std::vector<PageChunk> chunks_;
+  boost::container::small_vector<PageChunk, 4> chunks_;
   size_t missing_ = 0;  // The first so many chunks aren't in memory.
   std::string items_;
   boost::container::small_vector<Place, 10> places_;

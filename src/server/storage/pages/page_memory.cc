@@ -7,7 +7,9 @@ namespace {
 
 // If all are pinned, a turn shouldn't walk through them.
 constexpr size_t kMostPassedOver = 64;
-constexpr size_t kMostSpareBuffers = 128;
+constexpr size_t kMostSparePages = 256;
+// Of each size.
+constexpr size_t kMostSpareSteps = 512;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ std::string PageMemory::new_buffer(size_t size_bytes) {
   if (steps < spare_buffers_.size() && !spare_buffers_[steps].empty()) {
     buffer = std::move(spare_buffers_[steps].back());
     spare_buffers_[steps].pop_back();
+    buffer.clear();
   }
   buffer.reserve(steps * kBufferStepBytes);
   return buffer;
@@ -48,8 +51,22 @@ std::string PageMemory::new_buffer(size_t size_bytes) {
 
 void PageMemory::recycle(std::string buffer) {
   const size_t steps = buffer.capacity() / kBufferStepBytes;
-  if (steps > 0 && steps < spare_buffers_.size() && spare_buffers_[steps].size() < kMostSpareBuffers)
+  if (steps > 0 && steps < spare_buffers_.size() && spare_buffers_[steps].size() * steps < kMostSpareSteps)
     spare_buffers_[steps].push_back(std::move(buffer));
+}
+
+std::unique_ptr<CachedPage> PageMemory::new_page(Shelf& shelf, uint64_t key) {
+  if (spare_pages_.empty()) return std::make_unique<CachedPage>(shelf, key);
+  std::unique_ptr<CachedPage> cached = std::move(spare_pages_.back());
+  spare_pages_.pop_back();
+  std::destroy_at(cached.get());
+  std::construct_at(cached.get(), shelf, key);
+  return cached;
+}
+
+void PageMemory::recycle(std::unique_ptr<CachedPage> cached) {
+  recycle(std::move(cached->page).take_buffer());
+  if (spare_pages_.size() < kMostSparePages) spare_pages_.push_back(std::move(cached));
 }
 
 void PageMemory::describe(Health& health) const {

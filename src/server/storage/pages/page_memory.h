@@ -52,10 +52,13 @@ class PageMemory {
   // Pages of every size come and go all the time, which the allocator is slow at.
   std::string new_buffer(size_t size_bytes);
   void recycle(std::string buffer);
+  std::unique_ptr<CachedPage> new_page(Shelf& shelf, uint64_t key);
+  void recycle(std::unique_ptr<CachedPage> cached);
   void describe(Health& health) const;
 
   PageCounters counters;
   size_t running_chores = 0;
+  size_t running_cleanings = 0;
   size_t loading_heads = 0;
   Time cold_until;  // Fetches have lately had to wait for pages.
 
@@ -66,7 +69,8 @@ class PageMemory {
   const size_t recent_bytes_;
   size_t size_bytes_ = 0;
   boost::intrusive::list<CachedPage> by_use_;
-  std::array<std::vector<std::string>, 8> spare_buffers_;  // By their size in steps.
+  std::array<std::vector<std::string>, 33> spare_buffers_;  // By their size in steps.
+  std::vector<std::unique_ptr<CachedPage>> spare_pages_;
 };
 
 }  // namespace metalog::storage

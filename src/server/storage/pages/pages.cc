@@ -132,10 +132,6 @@ bool Pages::is_loading(const TagKey& tag) const {
   return cached != nullptr && cached->is_loading() && cached->awaited_for == tag;
 }
 
-void Pages::on_loaded(std::function<void(const TagKey&)> listener) {
-  parts_->shelf.on_loaded = std::move(listener);
-}
-
 CachedPage* Pages::Parts::open_for_append(uint64_t key) {
   const size_t most = context.disk_line.is_unused() ? kMostLoadingHeads : kMostLoadingHeadsBesideFetches;
   const std::optional<PageSlot> slot = store.find(shard, key);

@@ -33,8 +33,6 @@ class Pages {
   SeqNum last(const TagKey& tag) const;
   // Whether a part of the tag's page is on its way from the disk. Until it has come, its fetches only wait.
   bool is_loading(const TagKey& tag) const;
-  // It is told of each page for which that has ended.
-  void on_loaded(std::function<void(const TagKey&)> listener);
 
   // These are told of all that settles, by a batch that ends at `by`.
   void on_settled(std::span<const TaggedPosting> postings, Offset by);

@@ -38,7 +38,7 @@ bool Shelf::is_keeper() const {
 }
 
 CachedPage& Shelf::add_entry(uint64_t key) {
-  CachedPage& cached = *(cached_[key] = std::make_unique<CachedPage>(*this, key));
+  CachedPage& cached = *(cached_[key] = memory_.new_page(*this, key));
   memory_.touch(cached);
   return cached;
 }
@@ -80,13 +80,13 @@ CachedPage* Shelf::open(uint64_t key) {
 void Shelf::on_head(CachedPage& cached, PageAddress address, Bytes content) {
   const std::optional<PageSlot> slot = store_.find(shard_, cached.key);
   if (!slot || slot->head != address) return forget(cached.key);
-  std::optional<PageHead> head = decode<PageHead>(content);
-  if (!head || slot_key(head->facts.tag) != cached.key) return lose(cached);
+  if (!take(content, head_) || !content.empty() || slot_key(head_.facts.tag) != cached.key)
+    return lose(cached);
   Page gained = std::exchange(cached.page, {});
   Bytes items = gained.items(0, gained.count());
-  std::string buffer = memory_.new_buffer(head->items.size() + std::max(items.size(), kSpareBytes));
+  std::string buffer = memory_.new_buffer(head_.items.size() + std::max(items.size(), kSpareBytes));
   Page& page = cached.page;
-  if (!page.assign(std::move(*head), std::move(buffer))) return lose(cached);
+  if (!page.assign(head_, std::move(buffer))) return lose(cached);
   cached.has_head = true;
   --memory_.loading_heads;
   if (gained.count() > 0 && (gained.facts.tag != page.facts.tag || gained.seq(0) <= page.facts.cut)) {
@@ -95,6 +95,7 @@ void Shelf::on_head(CachedPage& cached, PageAddress address, Bytes content) {
     for (Item item; take_item(items, item);) page.add(item.seq, item.time_ms, item.record.bytes);
     page.facts.unread += gained.facts.unread;
   }
+  memory_.recycle(std::move(gained).take_buffer());
   end_load(cached);
   if (is_unread(page)) drop(cached.key);
 }
@@ -117,15 +118,20 @@ CachedPage* Shelf::open_chunks(CachedPage& cached, SeqNum after) {
   for (size_t i = 0; i < load->chunks.size(); ++i) {
     start_read(key, ticket, load->chunks[i].address, [load, i](CachedPage& waiting, Bytes content) {
       if (content.empty()) return waiting.shelf.lose(waiting);
+      PageMemory& memory = waiting.shelf.memory_;
+      load->contents[i] = memory.new_buffer(content.size());
       load->contents[i] = content;
       if (--load->left > 0) return;
-      std::string items;
       size_t size_bytes = waiting.page.items(0, waiting.page.count()).size() + kSpareBytes;
       for (const std::string& part : load->contents) size_bytes += part.size();
-      items.reserve(size_bytes);
-      for (const std::string& part : load->contents) items += part;
-      if (!waiting.page.add_missing(std::move(items), load->chunks.size()))
-        return waiting.shelf.lose(waiting);
+      std::string items = memory.new_buffer(size_bytes);
+      for (std::string& part : load->contents) {
+        items += part;
+        memory.recycle(std::move(part));
+      }
+      const bool is_sound = waiting.page.add_missing(items, load->chunks.size());
+      memory.recycle(std::move(items));
+      if (!is_sound) return waiting.shelf.lose(waiting);
       waiting.vetted = std::min(waiting.vetted, load->purged);
       waiting.shelf.end_load(waiting);
     });
@@ -136,8 +142,7 @@ CachedPage* Shelf::open_chunks(CachedPage& cached, SeqNum after) {
 void Shelf::end_load(CachedPage& cached) {
   cached.ticket = 0;
   memory_.touch(cached);
-  const TagKey tag = std::exchange(cached.awaited_for, {});
-  if (tag != TagKey() && on_loaded) on_loaded(tag);
+  cached.awaited_for = {};
 }
 
 void Shelf::lose(CachedPage& cached) {
@@ -178,7 +183,12 @@ bool Shelf::fits(Bytes record) const {
 void Shelf::add(CachedPage& cached, SeqNum seq, uint64_t time_ms, Bytes record) {
   CHECK(cached.has_head || fits(record));
   if (fits(record)) {
-    cached.page.add(seq, time_ms, record);
+    Page& page = cached.page;
+    if (const size_t more_bytes = kItemHeaderBytes + record.size(); page.spare_bytes() < more_bytes) {
+      const size_t size_bytes = page.items(0, page.count()).size();
+      memory_.recycle(page.move_to(memory_.new_buffer(size_bytes + size_bytes / 2 + more_bytes)));
+    }
+    page.add(seq, time_ms, record);
   } else {
     if (cached.is_loading()) end_load(cached);
     cached.page.restart_after(seq);
@@ -195,8 +205,8 @@ void Shelf::shed_chunks(CachedPage& cached) {
       !write_chunks(page))
     return;
   Page old = std::exchange(page, {});
-  const PageHead head = old.head();
-  CHECK(page.assign(head, memory_.new_buffer(head.items.size() + 3 * kSpareBytes)));
+  old.get_head(head_);
+  CHECK(page.assign(head_, memory_.new_buffer(head_.items.size() + 3 * kSpareBytes)));
   memory_.recycle(std::move(old).take_buffer());
   memory_.touch(cached);
 }
@@ -243,12 +253,13 @@ void Shelf::write(CachedPage& cached, PageStream stream) {
          (page.chunks().front().last <= page.facts.from || page.chunks().size() > kMostChunks ||
           page.chunk_bytes() > kMostPageBytes))
     page.drop_oldest_chunk();
-  const PageHead head = page.head();
+  page.get_head(head_);
   content_.clear();
-  encode(content_, head);
-  const std::optional<PageAddress> address = append(stream, content_.view(), head.items);
+  encode(content_, head_);
+  const std::optional<PageAddress> address = append(stream, content_.view(), head_.items);
   if (!address) return;
-  const uint32_t oldest_file = head.chunks.empty() ? 0 : head.chunks.front().address.file;
+  writes_ += stream == PageStream::kBrief ? 1 : 0;
+  const uint32_t oldest_file = head_.chunks.empty() ? 0 : head_.chunks.front().address.file;
   store_.set(shard_, cached.key, {*address, oldest_file, page.chunk_bytes(), cached.behind});
 }
 
@@ -266,12 +277,11 @@ void Shelf::drop(uint64_t key) {
 void Shelf::forget(uint64_t key) {
   const auto found = cached_.find(key);
   if (found == cached_.end()) return;
-  const std::unique_ptr<CachedPage> cached = std::move(found->second);
+  std::unique_ptr<CachedPage> cached = std::move(found->second);
   cached_.erase(found);
-  if (cached->is_loading()) end_load(*cached);
   memory_.loading_heads -= cached->has_head ? 0 : 1;
   memory_.remove(*cached);
-  memory_.recycle(std::move(cached->page).take_buffer());
+  memory_.recycle(std::move(cached));
 }
 
 void Shelf::poll() {

@@ -53,14 +53,14 @@ class Shelf {
   void pin(CachedPage& cached) const;
   // The page may be dropped in place of that.
   void write(CachedPage& cached, PageStream stream);
+  // Those of the cleaner don't count.
+  uint64_t writes() const { return writes_; }
   void evict(CachedPage& cached);
   void drop(uint64_t key);
   // Only from memory.
   void forget(uint64_t key);
 
   void poll();
-
-  std::function<void(const TagKey&)> on_loaded;
 
  private:
   struct Due {
@@ -90,7 +90,9 @@ class Shelf {
   std::vector<uint64_t> unvetted_;  // Since the last purge.
   uint64_t seen_purged_ = 0;
   uint64_t tickets_ = 0;
+  uint64_t writes_ = 0;
   const std::shared_ptr<Shelf*> self_ = std::make_shared<Shelf*>(this);  // Reads may outlast it.
+  PageHead head_;                                                        // These three are only room.
   Buffer content_;
   std::vector<uint64_t> home_keys_;
 };
