@@ -46,7 +46,8 @@ class HttpIntake : public testing::Test {
  private:
   const Secret secret_ = *Secret::from_text(Secret::generate());
   Sessions sessions_{context, {.endpoints = {"unix:/nonexistent/engine"}}};
-  Intake intake_{sessions_, budgets, true, [this](const Request& request, const Respond& respond) {
+  Intake intake_{sessions_, budgets, true,
+                 [this](const Request& request, const QueryString& /*query*/, const Respond& respond) {
                    handled.push_back({request.body, respond});
                    return Call();
                  }};

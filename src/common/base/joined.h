@@ -31,10 +31,11 @@ class Piece {
 
 // No piece may point into `out`.
 inline void append_all(std::string& out, std::initializer_list<Piece> pieces) {
-  size_t size_bytes = out.size();
+  size_t at = out.size();
+  size_t size_bytes = at;
   for (const Piece& piece : pieces) size_bytes += piece.text().size();
-  if (size_bytes > out.capacity()) out.reserve(size_bytes);
-  for (const Piece& piece : pieces) out += piece.text();
+  out.resize(size_bytes);
+  for (const Piece& piece : pieces) at += piece.text().copy(&out[at], piece.text().size());
 }
 
 template <class... Parts>

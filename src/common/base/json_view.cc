@@ -149,7 +149,9 @@ void View::find_members(Bytes document, std::span<const Bytes> names, std::span<
 // It is a string.
 bool View::is_text(Bytes text) const {
   const Bytes content = spelling_.substr(1, spelling_.size() - 2);
-  return std::ranges::find(content, '\\') == content.end() ? content == text : this->text() == text;
+  // An escape only makes a spelling longer.
+  if (content.size() > text.size()) return content.find('\\') != Bytes::npos && this->text() == text;
+  return content == text && content.find('\\') == Bytes::npos;
 }
 
 bool View::is_object() const {

@@ -41,15 +41,19 @@ Service::Admission Api::admit(const Request& request, bool loopback) {
 
 Call Api::serve(const Request& request, const Respond& respond) { return intake_.serve(request, respond); }
 
-Call Api::handle(const Request& request, const Respond& respond) {
+Call Api::handle(const Request& request, QueryString query, const Respond& respond) {
   const Route& route = *route_of(request);
   if (std::optional<Response> refused = refuse_unheeded(request, route.body == Body::kTaken)) {
     respond(std::move(*refused));
     return {};
   }
   static const std::string kNoToken;
-  Exchange exchange{request, respond, sessions_, blocking_reads_,
-                    security_ == nullptr ? kNoToken : request.token.value()};
+  Exchange exchange{request,
+                    respond,
+                    sessions_,
+                    blocking_reads_,
+                    security_ == nullptr ? kNoToken : request.token.value(),
+                    std::move(query)};
   date_and_handle(route, exchange);
   return std::move(exchange.call);
 }

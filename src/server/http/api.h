@@ -29,7 +29,7 @@ class Api {
     TenantId tenant{};
   };
 
-  Call handle(const Request& request, const Respond& respond);
+  Call handle(const Request& request, QueryString query, const Respond& respond);
   const Route* route_of(Bytes method, Bytes path) const;
   const Route* route_of(const Request& request) const { return route_of(request.method, request.path); }
   Response refuse_unrouted(const Request& request) const;

@@ -6,7 +6,6 @@
 
 #include "common/security/token.h"
 #include "server/http/needs.h"
-#include "server/http/query.h"
 
 namespace metalog::http {
 namespace {
@@ -88,9 +87,10 @@ class Intake::Ticket : public WorkLine::Place, public std::enable_shared_from_th
 
   void handle() {
     request_.waited = monotonic_now() - began_;
-    Call call = intake_.handle_(request_, [weak = weak_from_this()](Response response) {
-      if (const auto self = weak.lock()) self->finish(std::move(response));
-    });
+    Call call =
+        intake_.handle_(request_, QueryString(request_.query), [weak = weak_from_this()](Response response) {
+          if (const auto self = weak.lock()) self->finish(std::move(response));
+        });
     if (!respond_) return;
     call_ = std::move(call);
     if (call_.blocking) slot_.offer();
@@ -136,10 +136,12 @@ Intake::Intake(Sessions& sessions, Budgets& budgets, bool has_tokens, Handle han
 Call Intake::serve(const Request& request, const Respond& respond) {
   QueryString query(request.query);
   const Needs needs = needs_of(request, query);
+  if (query.count("mark") == 0 && !needs.charge && needs.gathered_bytes == 0)
+    return handle_(request, std::move(query), respond);
   const std::optional<client::Mark> mark = query.take_mark("mark");
-  if (!mark && !needs.charge && needs.gathered_bytes == 0) return handle_(request, respond);
   const client::Milliseconds timeout = query.take_seconds("timeout").value_or(client::Options().timeout);
-  if (query.has_mistake()) return handle_(request, respond);  // It is refused there.
+  if (query.has_mistake())
+    return handle_(request, QueryString(request.query), respond);  // It is refused there.
   const auto ticket = std::make_shared<Ticket>(*this, request, respond, needs);
   ticket->begin(mark, timeout);
   return {ticket, ticket->is_blocking()};

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "server/http/connection.h"
+#include "server/http/query.h"
 #include "server/http/sessions.h"
 #include "server/http/work_line.h"
 
@@ -13,7 +14,7 @@ namespace metalog::http {
 
 class Intake {
  public:
-  using Handle = std::function<Call(const Request&, const Respond&)>;
+  using Handle = std::function<Call(const Request&, QueryString, const Respond&)>;
 
   // The sessions and the budgets must outlive it.
   Intake(Sessions& sessions, Budgets& budgets, bool has_tokens, Handle handle);

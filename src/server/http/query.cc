@@ -12,30 +12,29 @@ namespace metalog::http {
 namespace {
 
 template <class T>
-bool parse(const std::string& digits, T& value) {
+bool parse(std::string_view digits, T& value) {
   const char* end = digits.data() + digits.size();
   const std::from_chars_result result = std::from_chars(digits.data(), end, value);
   return result.ec == std::errc() && result.ptr == end;
 }
 
-constexpr auto kUnescaped = boost::urls::pchars + "/?";
+// The letters that stand for themselves in a value.
+constexpr std::array<bool, 256> kIsPlain = [] {
+  constexpr auto kPlain = boost::urls::pchars + "/?" - "&+";
+  std::array<bool, 256> is_plain{};
+  for (size_t letter = 0; letter < is_plain.size(); ++letter)
+    is_plain[letter] = kPlain(static_cast<char>(letter));
+  return is_plain;
+}();
 
-bool is_escape(char letter) { return letter == '%' || letter == '+'; }
+bool begins_with_escape(std::string_view text) {
+  const auto is_digit = boost::urls::grammar::hexdig_chars;
+  return text[0] == '+' || (text[0] == '%' && text.size() > 2 && is_digit(text[1]) && is_digit(text[2]));
+}
 
 // Queries are written as forms are, with '+' for a space. It has been checked.
 std::string decoded(std::string_view encoded) {
-  if (std::ranges::none_of(encoded, is_escape)) return std::string(encoded);
   return boost::urls::pct_string_view(encoded).decode(boost::urls::encoding_opts(/*space_as_plus_=*/true));
-}
-
-bool is_well_formed(std::string_view query) {
-  for (size_t at = 0; at < query.size(); ++at) {
-    if (kUnescaped(query[at])) continue;
-    const auto is_digit = boost::urls::grammar::hexdig_chars;
-    if (query[at] != '%' || at + 2 >= query.size() || !is_digit(query[at + 1]) || !is_digit(query[at + 2]))
-      return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -51,53 +50,66 @@ std::string decoded_path(std::string_view path) {
 }
 
 QueryString::QueryString(std::string_view query) {
-  if (!is_well_formed(query)) {
-    fail("the URL is malformed: percent-encode its parameters");
-    return;
-  }
-  while (!query.empty()) {
-    const std::string_view whole = query.substr(0, query.find('&'));
-    query.remove_prefix(std::min(whole.size() + 1, query.size()));
-    Parameter parameter;
-    size_t at = 0;
-    for (; at < whole.size() && whole[at] != '='; ++at) parameter.has_plain_name &= !is_escape(whole[at]);
-    parameter.name = whole.substr(0, at);
-    parameter.value = whole.substr(std::min(at + 1, whole.size()));
-    if (!whole.empty()) parameters_.push_back(parameter);
+  for (size_t at = 0; at < query.size(); ++at) {
+    const size_t start = at;
+    bool has_escapes = false;
+    for (;; ++at) {
+      while (at < query.size() && kIsPlain[static_cast<uint8_t>(query[at])]) ++at;
+      if (at == query.size() || query[at] == '&') break;
+      has_escapes = true;
+      if (begins_with_escape(query.substr(at))) continue;
+      parameters_.clear();
+      fail("the URL is malformed: percent-encode its parameters");
+      return;
+    }
+    const std::string_view whole = query.substr(start, at - start);
+    if (whole.empty()) continue;
+    const size_t sign = std::min(whole.find('='), whole.size());
+    parameters_.push_back(
+        {whole.substr(0, sign), whole.substr(std::min(sign + 1, whole.size())), has_escapes});
   }
 }
 
-bool QueryString::Parameter::has_name(std::string_view wanted) const {
-  return has_plain_name ? name == wanted : decoded(name) == wanted;
+bool QueryString::Parameter::has_escaped_name(std::string_view wanted) const {
+  const bool is_plain =
+      std::ranges::none_of(name, [](char letter) { return letter == '%' || letter == '+'; });
+  return is_plain ? name == wanted : decoded(name) == wanted;
 }
+
+std::string QueryString::Parameter::text() const { return has_escapes ? decoded(value) : std::string(value); }
 
 size_t QueryString::count(std::string_view name) const {
   return std::ranges::count_if(parameters_,
-                               [&](const Parameter& parameter) { return parameter.has_name(name); });
+                               [&](const Parameter& parameter) { return parameter.offers(name); });
 }
 
 void QueryString::take_each(std::string_view name, const auto& visit) {
-  const auto is_taken = [&](const Parameter& parameter) {
-    if (!parameter.has_name(name)) return false;
+  for (Parameter& parameter : parameters_) {
+    if (!parameter.offers(name)) continue;
+    parameter.is_taken = true;
     if (parameter.value.empty()) fail(text("the parameter ", name, " is empty"));
-    visit(parameter.value);
-    return true;
-  };
-  parameters_.erase(std::remove_if(parameters_.begin(), parameters_.end(), is_taken), parameters_.end());
+    visit(parameter);
+  }
+}
+
+const QueryString::Parameter* QueryString::take_one(std::string_view name) {
+  const Parameter* first = nullptr;
+  take_each(name, [&](const Parameter& parameter) {
+    first == nullptr ? void(first = &parameter)
+                     : fail(text("the parameter ", name, " is given more than once"));
+  });
+  return first;
 }
 
 std::vector<std::string> QueryString::take_all(std::string_view name) {
   std::vector<std::string> values;
-  take_each(name, [&](std::string_view value) { values.push_back(decoded(value)); });
+  take_each(name, [&](const Parameter& parameter) { values.push_back(parameter.text()); });
   return values;
 }
 
 std::optional<std::string> QueryString::take(std::string_view name) {
-  std::optional<std::string> first;
-  take_each(name, [&](std::string_view value) {
-    first ? fail(text("the parameter ", name, " is given more than once")) : void(first = decoded(value));
-  });
-  return first;
+  const Parameter* parameter = take_one(name);
+  return parameter == nullptr ? std::nullopt : std::optional(parameter->text());
 }
 
 std::string QueryString::take_needed(std::string_view name) {
@@ -154,8 +166,9 @@ void QueryString::fail(std::string message) {
 }
 
 std::optional<std::string> QueryString::finish() {
-  if (!mistake_ && !parameters_.empty())
-    fail(text("unknown parameter \"", decoded(parameters_.front().name), "\""));
+  const auto unknown = std::ranges::find(parameters_, false, &Parameter::is_taken);
+  if (!mistake_ && unknown != parameters_.end())
+    fail(text("unknown parameter \"", decoded(unknown->name), "\""));
   if (!missing_.empty()) fail(text("the parameter ", missing_, " is missing"));
   return mistake_;
 }

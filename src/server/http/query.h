@@ -53,15 +53,21 @@ class QueryString {
 
  private:
   struct Parameter {
-    bool has_name(std::string_view wanted) const;
+    bool offers(std::string_view wanted) const {
+      return !is_taken && (has_escapes ? has_escaped_name(wanted) : name == wanted);
+    }
+    bool has_escaped_name(std::string_view wanted) const;
+    std::string text() const;
 
     std::string_view name;
     std::string_view value;
-    bool has_plain_name = true;
+    bool has_escapes = false;
+    bool is_taken = false;
   };
 
-  // Calls `visit` with the value of each parameter of that name.
+  // Calls `visit` with each parameter of that name.
   void take_each(std::string_view name, const auto& visit);
+  const Parameter* take_one(std::string_view name);
 
   boost::container::small_vector<Parameter, 8> parameters_;
   std::optional<std::string> mistake_;

@@ -36,11 +36,23 @@ Operation operation_in(Bytes object) {
 
 std::optional<Turn> Turn::parse(Bytes text) {
   Turn turn;
-  const char* at = std::from_chars(text.begin(), text.end(), turn.reservation).ptr;
-  if (at != text.end() && *at == '.') at = std::from_chars(at + 1, text.end(), turn.since.emplace()).ptr;
-  while (at != text.end() && turn.lasts.size() < kMaxKeys)
-    at = std::from_chars(at + 1, text.end(), turn.lasts.emplace_back()).ptr;
-  return turn.text() == text ? std::optional(std::move(turn)) : std::nullopt;
+  const char* at = text.begin();
+  // Each number has just one spelling.
+  const auto take = [&](uint64_t& number) {
+    const char* start = at;
+    const auto [end, error] = std::from_chars(start, text.end(), number);
+    at = end;
+    return error == std::errc() && (*start != '0' || end == start + 1);
+  };
+  const auto take_sign = [&](char sign) {
+    const bool is_next = at != text.end() && *at == sign;
+    at += is_next ? 1 : 0;
+    return is_next;
+  };
+  bool is_sound = take(turn.reservation) && (!take_sign('.') || take(turn.since.emplace()));
+  while (is_sound && turn.lasts.size() < kMaxKeys && take_sign('-'))
+    is_sound = take(turn.lasts.emplace_back());
+  return is_sound && at == text.end() ? std::optional(std::move(turn)) : std::nullopt;
 }
 
 std::string Turn::text() const {
