@@ -131,7 +131,7 @@ export class Queue<T = unknown> {
 
   #jobOf({ id, body, attempt, receipt }: Delivery<T>): Job<T> {
     const settle = async (parameters: ApiOptions["parameters"]): Promise<void> => {
-      await this.#post("settle", { receipt, ...parameters });
+      await this.#post("settle", { receipt, ...parameters }, { id: receipt }); // That saves drawing one.
     };
     return {
       id,

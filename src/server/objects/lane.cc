@@ -20,7 +20,8 @@ using enum OpenJob::Phase;
 constexpr Bytes kDelayedStart = R"({"delay_ms":)";
 constexpr Bytes kDyingStart = R"({"dying":)";  // The number of the job's first item follows.
 // These bound a round's memory and time.
-constexpr size_t kMostJobsInARound = 256;
+constexpr size_t kMostJobsInARound = 1000;
+constexpr size_t kMostFetchedInARound = 256;  // One by one, and whatever their sizes.
 constexpr size_t kMostPassedInARound = 8192;  // A large item counts once for each KiB.
 
 bool is_note(const client::Record& item) {
@@ -138,26 +139,32 @@ Task<Reply<Items::Found>> Items::fetch(LaneValue& value, OpenJob::Phase phase, s
   co_return ready;
 }
 
-Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted) {
+Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted, std::optional<Page>& first_page) {
   LaneValue& value = lane.jobs;
-  wanted = std::min(wanted, kMostJobsInARound);
-  Reply<Found> due_again = co_await fetch(value, kWaiting, wanted);
+  Reply<Found> due_again = co_await fetch(value, kWaiting, std::min(wanted, kMostFetchedInARound));
   if (!due_again) co_return due_again;
   Found ready = take_value(due_again);
+  // Older jobs may be due beyond those that were fetched.
+  const size_t most = ready.items.size() == kMostFetchedInARound ? kMostFetchedInARound : kMostJobsInARound;
+  wanted = std::min(wanted, most);
   // A run of items that aren't ready is passed in ever longer steps.
   size_t others = 0;
   uint64_t& after = ready.read_upto = value.cursor;
+  const uint64_t start = after;
   while (ready.items.size() < wanted && lane.room() > 0 && others < kMostPassedInARound) {
     const size_t limit = std::min(wanted - ready.items.size() + others, lane.room());
     const client::Read read{.tag = tag_, .after = after, .limit = static_cast<uint32_t>(limit)};
-    const Reply<Page> page = co_await world_.read(read);
+    const bool is_known = after == start && first_page;
+    Reply<Page> page = is_known ? *first_page : Page();
+    if (!is_known) page = co_await world_.read(read);
+    if (page && after == start) first_page = *page;
     if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > after + 1) {
       after = value.cursor = page.error().seq - 1;
       continue;
     }
     if (!page) co_return page.error();
     for (const client::Record& item : *page) {
-      if (ready.items.size() == wanted) break;
+      if (ready.items.size() == wanted || lane.room() == 0) break;
       after = item.seq;
       // A note alone must not change the value, whose writing would undo the release.
       if (is_note(item)) continue;
@@ -173,13 +180,13 @@ Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted) {
     }
     if (!page->more) break;
   }
-  ready.has_more |= ready.items.size() == kMostJobsInARound || others >= kMostPassedInARound;
+  ready.has_more |= ready.items.size() == most || others >= kMostPassedInARound;
   co_return ready;
 }
 
 Task<bool> Items::bury(LaneValue& value, std::function<void(uint64_t)> on_buried) {
   const std::vector<OpenJob> before = value.open;
-  const Reply<Found> dying = co_await fetch(value, kDying, kMostJobsInARound);
+  const Reply<Found> dying = co_await fetch(value, kDying, kMostFetchedInARound);
   if (!dying) co_return false;
   for (const OpenJob& job : before) {
     if (value.find(job.seq) == nullptr) on_buried(job.seq);

@@ -97,7 +97,8 @@ class Items {
   const std::string& tag() const { return tag_; }
 
   // Opens jobs until `wanted` can be delivered now.
-  Task<Reply<Found>> find_ready(Lane& lane, size_t wanted);
+  // `first_page` may have what follows the lane's cursor. If it is empty, it gets that.
+  Task<Reply<Found>> find_ready(Lane& lane, size_t wanted, std::optional<client::Page>& first_page);
   // Copies dying jobs to the dead letters, and tells each one's number. False if any has failed.
   Task<bool> bury(LaneValue& value, std::function<void(uint64_t)> on_buried);
 

@@ -89,6 +89,8 @@ class Ledger : public Object {
   virtual void on_waiting(const Value& /*value*/) {}
   // The call had ended by the time that its lease was in the log.
   virtual void take_back(const Answer& /*answer*/) {}
+  // Whether it stays for a moment after its last call, and so tidies up less often.
+  virtual bool lingers() const { return !cell_.is_tidy(); }
   virtual Task<Done> tidy() { return cell_.tidy(); }
 
   // Brings a round about when the tag has a record after `after`. An earlier watch, with its lower number,
@@ -191,7 +193,7 @@ class Ledger : public Object {
       waiter->call->answer(std::move(answer));
     }
     const size_t answered = waiters_.remove_if([](const Waiter& waiter) { return waiter.call->has_ended(); });
-    co_await gather(waiters_, answered, now() - began);
+    if (answered > 1 || !waiters_.empty()) co_await gather(waiters_, answered, now() - began);
     co_return Done();
   }
 
@@ -285,7 +287,8 @@ class Ledger : public Object {
 
   // It ends with news, unless there are no calls.
   Task<Done> rest() {
-    if (waiters_.empty() && !has_news_) co_await sleep_until(std::min(lease_due_, now() + kLinger));
+    if (waiters_.empty() && !has_news_ && lingers())
+      co_await sleep_until(std::min(lease_due_, now() + kLinger));
     for (const Waiter& waiter : waiters_) round_due_ = std::min(round_due_, waiter.call->wait_until);
     if (world_.timers.may_skip() && !waiters_.empty()) round_due_ = std::min(round_due_, now() + kLinger);
     while (!waiters_.empty() && !has_news_) {

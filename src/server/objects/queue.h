@@ -66,6 +66,7 @@ class Queue final : public Ledger<QueueLanes, QueueRequest> {
   bool waits_in_no_line(const QueueRequest& request) const override {
     return std::holds_alternative<Take>(request);
   }
+  bool lingers() const override { return true; }
   bool needs_hold() const override { return true; }
   void on_written(uint64_t seq) override { last_value_->note(seq); }
   uint64_t rank_of(const QueueRequest& request) const override {

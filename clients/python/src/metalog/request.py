@@ -5,6 +5,7 @@ unknown outcome it is safe to call it again.
 """
 
 import os
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from struct import Struct
 from typing import Any, Generic, TypeVar
@@ -367,9 +368,14 @@ def checked_number(what: str, value: int) -> int:
     return value
 
 
+_needs_no_escape = re.compile(r"[A-Za-z0-9_./-]{1,255}").fullmatch
+
+
 def _spelling(name: str, value: Any) -> str:
     if type(value) is int:
         return str(value)
+    if type(value) is str and _needs_no_escape(value):
+        return value
     text = spelling_of(f"`{name}`", characters_of(value) if name in _STORED_AS_GIVEN else value)
     return quote_from_bytes(encoded_name(f"`{name}`", text, MAX_DATA_BYTES))
 
