@@ -56,6 +56,7 @@ OUTSIDE = {
     "State.apply": lambda c, tag, it: State(c, tag, keep_op).apply("", it["json"]),
     "State.transact": lambda c, tag, it: State(c, tag).transact(it["list"], lambda _: (["early"], None)),
     "Queue.put": lambda c, tag, it: Queue(c, tag).put(it["json"]),
+    "Queue.put_many": lambda c, tag, it: Queue(c, tag).put_many([metalog.NewJob(it["json"])]),
     "run_async": lambda c, tag, it: workflow.run_async(c, tag, echo, it["json"]),
     "start_async": lambda c, tag, it: workflow.start_async(c, tag, it["json"], labels=it["labels"]),
     "signal_async": lambda c, tag, it: workflow.signal_async(c, tag, "go", value=it["json"]),
@@ -67,7 +68,14 @@ INSIDE = {
     "AsyncContext.child": lambda c, tag, it: c.child(f"{tag}/child", it["json"]),
 }
 # These store nothing under a tag of the caller's, and have tests of their own.
-OTHERS = {"schedule_async", "cancel_all_async", "retry_all_async", "move_all_async", "State.get_many"}
+OTHERS = {
+    "schedule_async",
+    "cancel_all_async",
+    "retry_all_async",
+    "move_all_async",
+    "State.get_many",
+    "Queue.ack_many",
+}
 
 
 def call_and_change(call, on, tag):
