@@ -92,8 +92,10 @@ def measure(trial: Trial, it: Run, arguments: argparse.Namespace) -> str:
     )
     words = [it.system.replace("earlier", "typescript"), address, it.job, it.names, it.bytes, it.batch]
     times = [arguments.warmup, arguments.seconds]
+    # Each process has its own IDs, and begins at other names.
+    step = it.names * (10_000_000 // it.names + 1) + it.names // it.processes
     callers = [
-        trial.spawn(*program, *words, it.in_flight // it.processes, index * 10_000_019, *times, heard=True)
+        trial.spawn(*program, *words, it.in_flight // it.processes, index * step, *times, heard=True)
         for index in range(it.processes)
     ]
     pids, outputs = [caller.pid for caller in callers], [caller.stdout for caller in callers if caller.stdout]
