@@ -88,7 +88,8 @@ TEST(JsonCheck, TakesWhatTheParserOfTreesTakes) {
   for (int round = 0; round < 300'000; ++round) {
     std::string text;
     for (size_t left = random.next() % 5; left > 0; --left) text += parts[random.next() % parts.size()];
-    text = std::array{text, '"' + text + '"', '[' + text + ']', '1' + text}[round % 4];
+    text.insert(0, std::array{"", "\"", "[", "1"}[round % 4]);
+    text += std::array{"", "\"", "]", ""}[round % 4];
     const bool is_taken = text.find('\0') == Bytes::npos && nlohmann::json::accept(text);
     ASSERT_EQ(json::flaw_in(text, 100) == json::Flaw::kNone, is_taken) << text;
     sound += is_taken ? 1 : 0;

@@ -1,7 +1,5 @@
 #include "server/objects/task.h"
 
-#include <sanitizer/asan_interface.h>
-
 #include <array>
 #include <deque>
 #include <mutex>
@@ -26,22 +24,24 @@ class FramePool {
   void* take(size_t size_bytes) {
     const size_t steps = steps_for(size_bytes);
     if (steps >= free_.size() || free_[steps] == nullptr) return operator new(steps* kStepBytes);
-    ASAN_UNPOISON_MEMORY_REGION(free_[steps], steps * kStepBytes);
     free_bytes_ -= steps * kStepBytes;
     return std::exchange(free_[steps], free_[steps]->next);
   }
 
   void give_back(void* frame, size_t size_bytes) {
     const size_t steps = steps_for(size_bytes);
-    if (steps >= free_.size() || free_bytes_ >= kMostFreeBytes) return operator delete(frame);
+    if (steps >= free_.size() || free_bytes_ + size_bytes > kMostFreeBytes) return operator delete(frame);
     free_bytes_ += steps * kStepBytes;
     free_[steps] = new (frame) Free{free_[steps]};
-    ASAN_POISON_MEMORY_REGION(free_[steps] + 1, steps * kStepBytes - sizeof(Free));
   }
 
  private:
   static constexpr size_t kStepBytes = 64;
+#ifdef METALOG_SANITIZED
+  static constexpr size_t kMostFreeBytes = 0;  // So that the use of a freed frame shows.
+#else
   static constexpr size_t kMostFreeBytes = 8 * kMiB;
+#endif
 
   struct Free {
     Free* next = nullptr;
