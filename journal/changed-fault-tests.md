@@ -749,3 +749,5 @@ Running the `covered` cases as a set showed four whose scenes the product no lon
 | `held-records-stop-a-rebuild-that-fits`, `rebuild-of-held-records-fills-a-node` | They fill and trim in parts of 25 MiB, since a pass now leaves a larger held stretch in the log. | As strict: the same records end in the held files, and the verdicts are unchanged. |
 | `restarted-leader-that-misses-storage-stays` | The cut-off sequencer needn't win an election. | Without witnesses it can't. The cluster must still serve after each of the 30 restarts. |
 | `sequencer-restarts-lock-storage-out` | It is deleted. | No sequencer is elected while storage is down, so it hung. `ManyStarts.LockNoStorageNodeOut` has the scene that is left. |
+
+`WarmPages.TheyMoveWithTheShard` now drops `PullPages` during its sample, with the same bound. That is as strict: the new primary must have had its pages before, and only the next successor's copy no longer counts as a resume's reads.
