@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kNameDigits = 16;
 // Most heads fit.
 constexpr uint64_t kFirstReadBytes = 8 * kKiB;
-constexpr size_t kEnvelopeStartBytes = 20;
-constexpr size_t kChecksumBytes = 8;
 
 // A life's own object has the ID zero.
 FileFormat format_of(uint64_t life_id) {
@@ -55,11 +53,7 @@ Result<T> read_wrapped(Bucket& bucket, uint64_t life_id, const std::string& key)
 // How many bytes so many envelopes take, or at least how many it takes to learn more.
 uint64_t size_of_envelopes(Bytes bytes, size_t count) {
   uint64_t end = 0;
-  for (; count > 0; --count) {
-    end += kEnvelopeStartBytes;
-    if (end > bytes.size()) break;
-    end += load<uint32_t>(&bytes[end - sizeof(uint32_t)]) + kChecksumBytes;
-  }
+  for (; count > 0 && end <= bytes.size(); --count) end += envelope_bytes(bytes.substr(end));
   return end;
 }
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <charconv>
 
+#include "common/actor/file_format.h"
 #include "server/storage/index/upkeep/job.h"
 
 namespace metalog::storage {
@@ -61,12 +61,10 @@ HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_byte
     return;
   }
   for (const std::string& name : *names) {
-    uint64_t number = 0;
-    if (!name.starts_with(kPrefix)) continue;
-    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
-    if (name != held_file_name(number)) continue;
-    files_[number];
-    add_orphan(number);
+    const std::optional<uint64_t> number = number_of_file(name, kPrefix);
+    if (!number) continue;
+    files_[*number];
+    add_orphan(*number);
   }
 }
 

@@ -12,7 +12,6 @@
 #include "server/storage/log/format.h"
 
 #include <cerrno>
-#include <charconv>
 
 #include "common/actor/file_format.h"
 #include "common/base/text.h"
@@ -41,11 +40,7 @@ std::string file_name(FileId file, Bytes prefix) {
 }
 
 std::optional<FileId> parse_file_name(const std::string& name, Bytes prefix) {
-  if (!name.starts_with(prefix)) return std::nullopt;
-  FileId file = 0;
-  std::from_chars(name.data() + prefix.size(), name.data() + name.size(), file);
-  if (file_name(file, prefix) != name) return std::nullopt;
-  return file;
+  return number_of_file(name, prefix, kFileDigits);
 }
 
 std::string wrap(Magic magic, ClusterId cluster, Bytes content) {

@@ -1,6 +1,5 @@
 #include "server/storage/pages/table_journal.h"
 
-#include <charconv>
 #include <map>
 
 #include "common/actor/block_memory.h"
@@ -47,10 +46,7 @@ std::map<uint64_t, std::string> list_files(Disk& disk) {
   const auto names = disk.list();
   if (!names) return files;
   for (const std::string& name : *names) {
-    uint64_t number = 0;
-    if (name.starts_with(kPrefix) &&
-        std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number).ec == std::errc())
-      files[number] = name;
+    if (const std::optional<uint64_t> number = number_of_file(name, kPrefix)) files[*number] = name;
   }
   return files;
 }
@@ -107,9 +103,7 @@ void TableJournal::load(const std::string& name, bool loads) {
   const BlockMemory first = allocate_block_memory(kBlockBytes);
   for (uint64_t offset = 0; loads && size && offset < *size;) {
     if (!(*file)->read(offset, {first.get(), kBlockBytes})) return;
-    const size_t head_bytes = encoded_size(FileFormat());
-    const uint64_t size_bytes = padded_to_blocks(
-        encoded_size(Envelope()) + metalog::load<uint32_t>(first.get() + head_bytes) + sizeof(uint64_t));
+    const uint64_t size_bytes = padded_to_blocks(envelope_bytes({first.get(), kBlockBytes}));
     if (size_bytes > *size - offset) return;
     const BlockMemory memory = allocate_block_memory(size_bytes);
     Bytes bytes(memory.get(), size_bytes);

@@ -1,7 +1,6 @@
 #include "server/storage/index/files/checkpoint.h"
 
 #include <cerrno>
-#include <charconv>
 
 #include "common/actor/small_file.h"
 #include "common/wire/codec.h"
@@ -114,13 +113,11 @@ Status find_remains(Disk& disk, Recovered& recovered) {
   const auto names = disk.list();
   if (!names) return names.failure();
   for (const std::string& name : *names) {
-    uint64_t number = 0;
-    if (!name.starts_with(kRunPrefix)) continue;
-    std::from_chars(name.data() + kRunPrefix.size(), name.data() + name.size(), number);
-    if (name != run_name(number)) continue;
-    recovered.last_number = std::max(recovered.last_number, number);
+    const std::optional<uint64_t> number = number_of_file(name, kRunPrefix);
+    if (!number) continue;
+    recovered.last_number = std::max(recovered.last_number, *number);
     if (std::ranges::none_of(recovered.runs, [&](const auto& run) { return run->info.number == number; }))
-      recovered.remains.push_back(number);
+      recovered.remains.push_back(*number);
   }
   return {};
 }
