@@ -95,6 +95,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [what-a-restore-keeps](what-a-restore-keeps.md): Erasures, fences and restarts after a restore, leaving cluster version 1, and five refusals.
 - [restore-identity](restore-identity.md): Telling a second restore from a host that is restored late.
 - [continuous-backup](continuous-backup.md): Streams into a bucket, a restore to any second, and erasures that reach it.
+- [standby](standby.md): Ordinary storage loops that follow the bucket, and a handover through it.
 - [kubernetes](kubernetes.md): One StatefulSet, zones by volumes, and what its probes wait for.
 - [one-cut](one-cut.md): Ending a backup at an exact cut while erasures never let up.
 - [open-bugs-of-the-log](open-bugs-of-the-log.md): Options for the bugs of the log that are still open.

@@ -88,7 +88,5 @@ All are measured on four cores of a busy machine, with SeaweedFS on loopback.
 
 ## Left to do
 - Measure that on a quiet machine: `bench/machine/backup.py cost disaster --store-cores 4 --up "--cores 24" --bench "--threads 8 --trim 3 --functions 16000"`. If it is too high, first have the copier take cuts in batches, and find a cheaper checksum than MD5 that stores verify.
-- A standby that keeps restoring, and `metalog promote`.
-- An archive of a bucket among the fixtures, when its format is released, and a fuzzer for its objects.
 - Compression, which needs a new version of the objects.
 - No test has used AWS itself, or any credentials but static keys.

@@ -3,19 +3,22 @@
 
 cost      runs the closed loop with and without the backup, by turns
 disaster  kills the whole cluster, restores it from the store, and compares the records
+promote   fills the log to each depth beside a standby, and times its promotion under load
 """
 
 import argparse
 import json
 import os
+import re
+import shlex
 import statistics
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from itertools import count
+from contextlib import ExitStack, contextmanager
+from itertools import count, product
 from pathlib import Path
 from typing import Any
 
@@ -128,18 +131,73 @@ def _disaster(options: argparse.Namespace) -> None:
     )
 
 
+def _await_standby(standby: Cluster, url: str) -> None:
+    check = [str(standby.metalog), "promote", url, "--check", "--dir", str(standby.folder)]
+    while True:
+        said = subprocess.run(check, capture_output=True, text=True, check=False).stdout
+        if (lag := re.search(r"([\d.]+) s behind", said)) and float(lag[1]) < 3:
+            return
+        time.sleep(0.5)
+
+
+def _promote(options: argparse.Namespace, fill_seconds: int, flag: str) -> None:
+    url = next(_URLS)
+    up = f"{options.up} --set backup.url={url}"
+    with fresh_cluster(options.metalog, options.data, up) as old, ExitStack() as ending:
+
+        def start(cluster: Cluster, words: str) -> subprocess.Popen[bytes]:
+            command = [str(options.metalog), *shlex.split(words), "--dir", str(cluster.folder)]
+            process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            ending.enter_context(process)
+            ending.callback(process.kill)
+            return process
+
+        new = Cluster(options.metalog, old.folder / "standby")
+        ending.callback(new.run, "down", check=False)
+        while _status(old)["backup"]["catching_up"]:
+            time.sleep(0.2)
+        standby = start(new, f"standby {url} {up}")
+        old.bench(f"{options.bench} --hold --seconds {fill_seconds}")
+        start(old, f"bench --rate {options.rate} --hold --seconds 1000")
+        while _status(old)["backup"]["lag_ms"] > 3000:
+            time.sleep(0.2)
+        time.sleep(3)
+        _await_standby(new, url)
+        if flag:
+            old.kill(*(node["name"] for node in _status(old)["nodes"]))
+        began = time.monotonic()
+        new.run(f"promote {url} {flag}")
+        decided = time.monotonic() - began
+        assert standby.wait() == 0
+        finished = time.monotonic() - began
+        new.run("up")
+        nodes = _status(new)["nodes"]
+        with Client([node["address"] for node in nodes if node["role"] == "engine"], timeout=60) as client:
+            tail = client.tail()
+            for number in range(500):  # They reach every shard.
+                client.append(f"after/{number}", "x", if_last=0)
+        print(
+            f"{flag or 'planned'} at {tail / 1e6:.1f}M records: decided after {decided:.1f} s,",
+            f"folders ready after {finished:.1f} s, served after {time.monotonic() - began:.1f} s",
+            flush=True,
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("jobs", nargs="+", choices=["cost", "disaster"])
+    parser.add_argument("jobs", nargs="+", choices=["cost", "disaster", "promote"])
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument(
         "--kill-before", type=float, default=2, help="seconds from a node's death to the disaster"
     )
     parser.add_argument("--most-compared", type=int, default=500_000, help="records")
+    parser.add_argument("--depths", type=int, nargs="+", default=[2, 30], help="seconds of the closed loop")
     parser.add_argument("--up", default="", help="flags of `metalog up`")
-    parser.add_argument("--bench", default="", help="flags of `metalog bench`, for the cost")
-    parser.add_argument("--rate", type=int, default=100_000, help="steps a second before the disaster")
+    parser.add_argument("--bench", default="", help="flags of `metalog bench`, for the closed loop")
+    parser.add_argument(
+        "--rate", type=int, default=100_000, help="steps a second before the disaster or promotion"
+    )
     parser.add_argument("--store-cores", type=int, default=1)
     parser.add_argument("--store-data", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
@@ -150,6 +208,8 @@ def main() -> None:
             _cost(options)
         for _ in range(options.turns if "disaster" in options.jobs else 0):
             _disaster(options)
+        for seconds, flag in product(options.depths if "promote" in options.jobs else [], ("", "--force")):
+            _promote(options, seconds, flag)
 
 
 if __name__ == "__main__":

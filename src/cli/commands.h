@@ -34,6 +34,7 @@ void add_quota_commands(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_standby_commands(CLI::App& app);
 void add_bench_command(CLI::App& app);
 
 }  // namespace metalog::cli

@@ -44,6 +44,7 @@ int run(int argc, char** argv) {
   add_upgrade_command(app);
   add_backup_command(app);
   add_restore_command(app);
+  add_standby_commands(app);
   try {
     app.parse(guarded_words(app, argc, argv));
   } catch (const CLI::ParseError& error) {

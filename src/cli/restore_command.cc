@@ -2,26 +2,19 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
-#include "cli/local_commands.h"
 #include "cli/restore_source.h"
+#include "cli/restore_target.h"
 #include "cli/validators.h"
 #include "server/backup/restore.h"
 #include "server/node/config_file.h"
 #include "server/node/files.h"
-#include "server/node/local_endpoints.h"
-#include "server/node/machine.h"
 #include "server/node/restore_folders.h"
 
 namespace metalog::cli {
 namespace {
 
-struct RestoreFlags {
-  BucketPlace place;
+struct RestoreFlags : TargetFlags {
   PointFlags point;
-  std::string dir = kDefaultClusterDir;
-  ShapeFlags shape;
-  std::string config;
-  std::vector<std::string> names;
   std::optional<IncarnationId> join;
   std::optional<uint64_t> fences_above;
   bool check = false;
@@ -73,35 +66,18 @@ class RestoreCommand {
     return {};
   }
 
-  // The ID seeds the hashes of tags, so it belongs to the data, as the shards do.
-  Config with_backups_identity(Config config) const {
-    config.cluster = manifest_.cluster;
-    config.sequencer.shards = manifest_.state.shard_count();
-    config.sequencer.f = static_cast<uint8_t>(manifest_.state.f());
-    return config;
-  }
-
-  static bool same_identity(const Config& a, const Config& b) {
-    return a.cluster == b.cluster && a.sequencer.shards == b.sequencer.shards &&
-           a.sequencer.f == b.sequencer.f;
+  bool has_backups_identity(const Config& config) const {
+    return check_identity(manifest_.cluster, manifest_.state, config.cluster, config.sequencer).ok();
   }
 
   Status restore_local_cluster() {
-    const State& cut = manifest_.state;
-    ShapeFlags shape = flags_.shape;
-    if (shape.shards.value_or(cut.shard_count()) != cut.shard_count() ||
-        shape.f.value_or(cut.f()) != static_cast<int>(cut.f())) {
-      return Failure{text("a restore keeps the backup's ", cut.shard_count(), " shards and f = ", cut.f())};
-    }
     if (Status made = make_folders(flags_.dir); !made) return made;
     // Keeps `metalog up` from starting the nodes meanwhile.
     const Result<Fd> lock = lock_folder(flags_.dir, 0s);
     if (!lock) return lock.failure();
     const std::string file = LocalCluster::config_file(flags_.dir);
     const bool fresh = !std::filesystem::exists(file);
-    shape.shards = fresh ? std::optional<int>(cut.shard_count()) : std::nullopt;
-    shape.f = fresh ? std::optional<int>(cut.f()) : std::nullopt;
-    const Result<LocalCluster> cluster = open_or_create(flags_.dir, shape);
+    const Result<LocalCluster> cluster = flags_.open_or_create_for(manifest_.state);
     if (!cluster) return cluster.failure();
     Status status = restore_all_nodes(*cluster, fresh);
     // `metalog up` would start an empty cluster in the backup's place.
@@ -111,7 +87,7 @@ class RestoreCommand {
 
   Status restore_all_nodes(const LocalCluster& cluster, bool fresh) {
     const Config& old = cluster.config();
-    const Config config = with_backups_identity(old);
+    const Config config = with_identity_of(old, manifest_.cluster, manifest_.state);
     if (Status fits = check_config(config); !fits) return fits;
     std::vector<NodeConfig> nodes;
     for (const NodeConfig& node : config.nodes) {
@@ -120,7 +96,7 @@ class RestoreCommand {
       if (node.keeps_data()) nodes.push_back(node);
     }
     Status restored = restore(config, nodes, [&]() -> Status {
-      if (same_identity(old, config)) return {};
+      if (has_backups_identity(old)) return {};
       if (fresh) return replace_file(config.file, format_config(config));
       // A function's headers may be secrets.
       const std::string kept = text(old.file, ".replaced-", std::hex, static_cast<uint64_t>(old.cluster));
@@ -134,34 +110,14 @@ class RestoreCommand {
   Status restore_this_host() {
     const Result<Config> config = load_config(flags_.config);
     if (!config) return config.failure();
-    const Config wanted = with_backups_identity(*config);
-    if (!same_identity(*config, wanted)) {
-      return Failure{text("the backup is of a cluster with id = \"", std::hex, std::setfill('0'),
-                          std::setw(16), static_cast<uint64_t>(wanted.cluster), std::dec,
-                          "\", shards = ", wanted.sequencer.shards, " and f = ", int{wanted.sequencer.f},
-                          ": put those under [cluster] in every host's ", flags_.config)};
-    }
-    const Result<std::vector<NodeConfig>> nodes = chosen_nodes(*config);
+    if (Status same = check_identity(manifest_.cluster, manifest_.state, config->cluster, config->sequencer);
+        !same)
+      return same;
+    const Result<std::vector<NodeConfig>> nodes = flags_.chosen_nodes(*config);
     if (!nodes) return nodes.failure();
     Status restored = restore(*config, *nodes, [] { return Status(); });
     if (restored) std::cout << "Start the nodes once every host is restored.\n";
     return restored;
-  }
-
-  Result<std::vector<NodeConfig>> chosen_nodes(const Config& config) const {
-    for (const std::string& name : flags_.names) {
-      if (config.find(name) == nullptr) return Failure{flags_.config + " has no node named '" + name + "'"};
-    }
-    std::set<std::string> hosts;
-    for (const NodeConfig& node : config.nodes) hosts.insert(node.address.host);
-    const OwnHosts own = flags_.names.empty() ? find_own_hosts(hosts) : OwnHosts();
-    std::vector<NodeConfig> nodes = config.nodes;
-    std::erase_if(nodes, [&](const NodeConfig& node) {
-      return !node.keeps_data() ||
-             (!own.contains(node.address.host) && std::ranges::count(flags_.names, node.name) == 0);
-    });
-    if (nodes.empty()) return Failure{"no sequencer or storage node is on this machine, or named by --name"};
-    return nodes;
   }
 
   Result<State> draw_or_join(const Config& config) const {
@@ -222,19 +178,8 @@ class RestoreCommand {
   bool installed_ = false;
 };
 
-// A cluster's file says how to reach its own backup.
-BucketPlace place_of(const RestoreFlags& flags) {
-  BucketPlace place = flags.place;
-  const Result<Config> config =
-      load_config(flags.config.empty() ? LocalCluster::config_file(flags.dir) : flags.config);
-  if (!config || config->backup.place.url != place.url) return place;
-  if (place.endpoint.empty()) place.endpoint = config->backup.place.endpoint;
-  if (place.region.empty()) place.region = config->backup.place.region;
-  return place;
-}
-
 Status run_restore(const RestoreFlags& flags) {
-  const auto source = RestoreSource::open(place_of(flags), flags.point);
+  const auto source = RestoreSource::open(flags.reachable_place(), flags.point);
   if (!source) return source.failure();
   const Status status = RestoreCommand(flags, **source).run();
   return status ? status : (*source)->explain(status.failure());
@@ -245,25 +190,8 @@ Status run_restore(const RestoreFlags& flags) {
 void add_restore_command(CLI::App& app) {
   const auto flags = std::make_shared<RestoreFlags>();
   CLI::App& command = *app.add_subcommand("restore", "Make a stopped or new cluster's data from a backup");
-  add_place_options(command, flags->place);
+  CLI::Option* config = flags->add_to(command);
   flags->point.add_to(command);
-  CLI::App& local = *command.add_option_group("A local cluster");
-  local.add_option("--dir", flags->dir, "The cluster's folder")
-      ->check(no_url())
-      ->check(not_empty())
-      ->capture_default_str();
-  flags->shape.add_to(local);
-  auto* config =
-      command.add_option("--config", flags->config, "Restores this machine's nodes of that configuration")
-          ->check(no_url())
-          ->check(not_empty());
-  for (CLI::Option* option :
-       local.get_options([](const CLI::Option* own) { return own->get_name() != "--help"; }))
-    option->excludes(config);
-  command.add_option("--name", flags->names, "Restores just these nodes")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->needs(config);
   const auto take_id = [flags](const std::string& value) {
     flags->join = parse_restore_id(value);
     if (!flags->join)

@@ -7,15 +7,12 @@
 #include "cli/validators.h"
 #include "cli/workflow_report.h"
 #include "server/backup/pieces.h"
-#include "server/node/config.h"
+#include "server/node/restore_folders.h"
 
 namespace metalog::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kDownloadThreads = 16;
-constexpr const char* kDownloadFolder = "metalog-download";
 
 class FolderSource final : public RestoreSource {
  public:
@@ -90,16 +87,11 @@ class BucketSource final : public RestoreSource {
 
   Result<Disk*> fetch(const std::function<bool(ShardId)>& is_wanted, const std::string& scratch,
                       ProgressLine& line) override {
-    path_ = fs::path(flags_.scratch.empty() ? scratch : flags_.scratch) / kDownloadFolder;
-    auto folder = RealDisk::in_folder(path_);
+    const std::string& parent = flags_.scratch.empty() ? scratch : flags_.scratch;
+    path_ = fs::path(parent) / kDownloadFolder;
+    auto folder = empty_download_folder(parent);
     if (!folder) return folder.failure();
     folder_ = std::move(*folder);
-    // An interrupted restore has left them.
-    const auto names = folder_->list();
-    if (!names) return names.failure();
-    for (const std::string& name : *names) {
-      if (Status removed = folder_->remove(name); !removed) return removed.failure();
-    }
     const Status read = download(folder_.get(), is_wanted, line);
     if (read) return folder_.get();
     if (read.failure().error_number != ENOSPC) return read.failure();

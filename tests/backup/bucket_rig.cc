@@ -55,9 +55,8 @@ Status BucketRig::download(const backup::PointChoice& choice) {
   return {};
 }
 
-void BucketRig::expect_exact_point(const backup::PointChoice& choice) {
-  const Status status = download(choice);
-  ASSERT_TRUE(status) << status.failure().message;
+void BucketRig::note_listed_erasures() {
+  copy_.objects = bucket.objects;
   const auto lives = backup::read_lives(copy_);
   truth.later_erasures = 0;
   for (const backup::Life& life : *lives) {
@@ -65,6 +64,12 @@ void BucketRig::expect_exact_point(const backup::PointChoice& choice) {
     for (const backup::ErasurePage& page : *pages)
       truth.later_erasures = std::max(truth.later_erasures, page.last());
   }
+}
+
+void BucketRig::expect_exact_point(const backup::PointChoice& choice) {
+  const Status status = download(choice);
+  ASSERT_TRUE(status) << status.failure().message;
+  note_listed_erasures();
   expect_exact_restore();
 }
 

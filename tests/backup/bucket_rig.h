@@ -27,6 +27,8 @@ class BucketRig : public Rig {
   Result<backup::Restorable> find(const backup::PointChoice& choice = {});
   // Makes that point the folder's backup, which the Rig restores with the bucket's erasures.
   Status download(const backup::PointChoice& choice = {});
+  // Tells the truth how many erasures the bucket lists.
+  void note_listed_erasures();
   // Expects exactly the log up to that point, less what the bucket lists as erased.
   void expect_exact_point(const backup::PointChoice& choice = {});
 

@@ -1,5 +1,6 @@
 // The continuous backup. METALOG_SEEDS=FIRST,COUNT runs the random test with other seeds.
 #include "backup/bucket_rig.h"
+#include "backup/sim_standby.h"
 #include "common/wire/full_status.h"
 #include "sim/random_run/faults.h"
 #include "sim/random_run/workload.h"
@@ -267,8 +268,10 @@ TEST_F(Continuous, CopiesAnewWhenAnObjectIsLostOrDamaged) {
 TEST_F(Continuous, CopiesAnewWhenAnUnsweptPageOfErasuresIsLost) {
   continuous.keep = 800ms;
   add_copier();
+  for (const char* person : {"ann", "bob", "eve"}) note(person);
+  ASSERT_TRUE(catch_up());
+  // Only the first is swept. The streams are idle, so no head counts the others.
   for (const char* person : {"ann", "bob", "eve"}) {
-    note(person);
     erase(person);
     cluster.run_for(1s);
   }
@@ -425,11 +428,19 @@ TEST_F(ContinuousWithExpiry, StopsGrowingAndKeepsEveryPointOfItsWindow) {
       total += key.find("/points/") == std::string::npos ? content.size() : 0;
     return total;
   };
-  work_for(10s);
-  const auto early = std::pair(bucket.objects.size(), size_without_points());
-  work_for(20s);
-  EXPECT_LT(bucket.objects.size(), early.first * 5 / 4);
-  EXPECT_LT(size_without_points(), early.second * 5 / 4);
+  // Both rise and fall with each renewal of the bases.
+  const auto peaks_over = [&](Duration duration) {
+    std::pair<size_t, uint64_t> peaks;
+    for (Duration passed{}; passed < duration; passed += 100ms) {
+      work_for(100ms);
+      peaks = {std::max(peaks.first, bucket.objects.size()), std::max(peaks.second, size_without_points())};
+    }
+    return peaks;
+  };
+  const auto early = peaks_over(10s);
+  const auto late = peaks_over(20s);
+  EXPECT_LT(late.first, early.first * 5 / 4);
+  EXPECT_LT(late.second, early.second * 5 / 4);
   EXPECT_LT(bucket.keys_with("/erasures/").size(), 30);
   expect_exact_point({.time_ms = now_ms() - continuous.keep / 1ms});
   EXPECT_THAT(restored(cluster.tag_on(0)).records, SizeIs(1));
@@ -629,22 +640,14 @@ class RandomRun : BucketRig {
   }
 
   void run() {
-    for (size_t left = random_.below(6); left > 0; --left) work();
-    if (cluster.options().has_backup) add_copiers();
-    for (size_t left = random_.below(2) + (copiers.empty() ? 1 : 0); left > 0; --left) add_copier();
+    begin();
     for (size_t round = 0; round < 30 && !testing::Test::HasFailure(); ++round) {
       if (random_.chance(0.3)) trouble_the_backup();
       work();
       if (random_.chance(0.08)) restore_any_point();
     }
     workload_.stop();
-    faults_.heal();
-    bucket.heal();
-    for (Host* copier : copiers) {
-      copier->disk().options = {};
-      copier->resume();
-      copier->boot();
-    }
+    heal();
     ASSERT_TRUE(cluster.settle()) << cluster.unsettled();
     ASSERT_TRUE(catch_up());
     expect_exact_point();
@@ -653,7 +656,64 @@ class RandomRun : BucketRig {
     expect_a_sweep();
   }
 
+  void run_with_standby() {
+    begin();
+    ClusterOptions shape = cluster.options();
+    shape.storage_nodes = 3 + random_.below(2);
+    shape.has_backup = false;
+    SimStandby standby(*this, shape);
+    for (size_t round = 0; round < 30 && !testing::Test::HasFailure(); ++round) {
+      if (random_.chance(0.3)) trouble_the_backup();
+      work();
+      if (random_.chance(0.3)) trouble(standby);
+      if (random_.chance(0.8)) standby.run_for(any_scale(random_, 5ms, 500ms));
+    }
+    const bool is_forced = random_.chance(0.5) && find();
+    bucket.heal();
+    if (!is_forced || random_.chance(0.5)) heal();
+    workload_.start(10, 1s);
+    const Result<backup::Goal> goal = standby.promote(is_forced);
+    workload_.stop();
+    ASSERT_TRUE(goal) << goal.failure().message;
+    if (!is_forced) {
+      // The old site has ordered nothing since.
+      const State& last = goal->point.state;
+      EXPECT_EQ(last.tail(), cluster.state().tail());
+      EXPECT_EQ(last.trims(), cluster.state().trims());
+      EXPECT_EQ(last.erasures().count(), cluster.state().erasures().count());
+    }
+    standby.expect_exact_log(*goal);
+  }
+
  private:
+  void begin() {
+    for (size_t left = random_.below(6); left > 0; --left) work();
+    if (cluster.options().has_backup) add_copiers();
+    for (size_t left = random_.below(2) + (copiers.empty() ? 1 : 0); left > 0; --left) add_copier();
+  }
+
+  void heal() {
+    faults_.heal();
+    bucket.heal();
+    for (Host* copier : copiers) {
+      copier->disk().options = {};
+      copier->resume();
+      copier->boot();
+    }
+  }
+
+  void trouble(SimStandby& standby) {
+    if (!standby.machines.front().position || random_.chance(0.7)) {
+      return standby.restart(standby.machines[random_.below(standby.machines.size())],
+                             one_of(random_, {Ending::kCrash, Ending::kPowerLoss}));
+    }
+    std::ignore = standby.handover(false).ask();
+    work();
+    standby.run_for(any_scale(random_, 5ms, 500ms));
+    bucket.heal();
+    EXPECT_TRUE(standby.handover(false).cancel());
+  }
+
   static ClusterOptions draw_shape(Random& random) {
     ClusterOptions shape{.seed = random.next(),
                          .storage_nodes = 3 + random.below(2),
@@ -720,6 +780,14 @@ TEST(RandomBackups, RestoreAnyPointOfABucketThatFails) {
   for (uint64_t seed = seeds.first; seed < seeds.end() && !HasFailure(); ++seed) {
     SCOPED_TRACE(text("seed ", seed));
     RandomRun(Random(seed)).run();
+  }
+}
+
+TEST(RandomBackups, PromoteAStandbyOfABucketThatFails) {
+  const Seeds seeds = chosen_seeds({1, 10});
+  for (uint64_t seed = seeds.first; seed < seeds.end() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(text("seed ", seed));
+    RandomRun(Random(seed)).run_with_standby();
   }
 }
 

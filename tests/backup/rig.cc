@@ -26,6 +26,10 @@ std::vector<Member> members_of(SimCluster& cluster) {
   return members;
 }
 
+SequencerOptions sequencer_options_of(SimCluster& cluster) {
+  return {.members = members_of(cluster), .shards = cluster.options().shards, .f = cluster.options().f};
+}
+
 Rig::Rig(const ClusterOptions& cluster_options) : cluster(cluster_options) {
   CHECK(cluster.settle());
   back_up_from(cluster);
@@ -114,43 +118,41 @@ Status Rig::join_restore(SimCluster& target, const std::vector<const Node*>& nod
   const Result<backup::Manifest> finished = manifest();
   if (!finished) return finished.failure();
   CHECK(finished->cluster == target.world().cluster());
-  const ClusterOptions& shape = target.options();
-  const SequencerOptions sequencer{.members = members_of(target),
-                                   .shards = shape.shards,
-                                   .f = shape.f,
-                                   .file_bytes = shape.metalog_file_bytes};
-  const Result<State> state = restored_state(*finished, sequencer, drawn_bits_);
+  const Result<State> state = restored_state(*finished, sequencer_options_of(target), drawn_bits_);
   if (!state) return state.failure();
-
-  std::optional<Status> ending;
-  Workshop workshop(cluster, finished->cluster, folder().backup());
-  wire::Carried carried;
-  const RestoreOptions restoring{workshop.shelf.disk(),
-                                 *finished,
-                                 *state,
-                                 carried,
-                                 sequencer,
-                                 {.log = shape.log, .index = shape.index},
-                                 nullptr,
-                                 [&](Status status) { ending = std::move(status); }};
   for (const Node* node : nodes) {
     node->crash();
     const backup::OldMetalogs old = read_old_folders(*finished, {node});
-    carried = old.carried_to(*state);
     complete_metalogs += old.complete_count();
     for (Host* loop : node->loops) {
-      ending.reset();
-      Host& host = workshop.world.add_host(loop->name(), loop->address(),
-                                           [&](Env& env) { return make_restore(env, restoring); });
-      host.disk().options.capacity_bytes = loop->disk().options.capacity_bytes;
-      if (!workshop.world.run_until([&] { return ending.has_value(); })) return Failure{"it never ends"};
-      // What it has reported as done must be durable.
-      host.power_loss();
-      if (!*ending) return *ending;
-      loop->disk().restore(host.disk().backup());
+      if (Status done = restore_loop(*loop, target.options(), *finished, *state, old.carried_to(*state));
+          !done)
+        return done;
     }
   }
   return {};
+}
+
+Status Rig::restore_loop(Host& loop, const ClusterOptions& shape, const backup::Manifest& finished,
+                         const State& state, const wire::Carried& carried) {
+  std::optional<Status> ending;
+  Workshop workshop(cluster, finished.cluster, folder().backup());
+  const RestoreOptions restoring{workshop.shelf.disk(),
+                                 finished,
+                                 state,
+                                 carried,
+                                 {.file_bytes = shape.metalog_file_bytes},
+                                 {.log = shape.log, .index = shape.index},
+                                 nullptr,
+                                 [&](Status status) { ending = std::move(status); }};
+  Host& host = workshop.world.add_host(loop.name(), loop.address(),
+                                       [&](Env& env) { return make_restore(env, restoring); });
+  host.disk().options.capacity_bytes = loop.disk().options.capacity_bytes;
+  if (!workshop.world.run_until([&] { return ending.has_value(); })) return Failure{"it never ends"};
+  // What it has reported as done must be durable.
+  host.power_loss();
+  if (*ending) loop.disk().restore(host.disk().backup());
+  return *ending;
 }
 
 void Rig::expect_exact_restore(ClusterOptions shape) {

@@ -12,6 +12,7 @@ namespace metalog::sim {
 
 // All but the engines.
 std::vector<Member> members_of(SimCluster& cluster);
+SequencerOptions sequencer_options_of(SimCluster& cluster);
 
 class Rig {
  public:
@@ -36,6 +37,9 @@ class Rig {
   Status restore(SimCluster& target, const std::vector<const Node*>& except = {});
   // Stops these nodes, and gives them their data of the last restore.
   Status join_restore(SimCluster& target, const std::vector<const Node*>& nodes);
+  // Gives the loop, which is down, its part of the folder's backup.
+  Status restore_loop(Host& loop, const ClusterOptions& shape, const backup::Manifest& finished,
+                      const State& state, const wire::Carried& carried);
   // Restores to a new cluster of this shape, and expects exactly the log up to the cut there.
   void expect_exact_restore(ClusterOptions shape);
   void expect_exact_restore() { expect_exact_restore(cluster.options()); }

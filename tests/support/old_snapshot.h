@@ -19,7 +19,8 @@ inline State from_old_snapshot(const State& state, size_t more_bytes = 0) {
     more_bytes += encoded_size(newcomers) + encoded_size(state.declared_windows()) +
                   encoded_size(state.receipts()) + encoded_size(state.object_terms()) + sizeof(uint8_t) +
                   encoded_size(state.coming_forgetting());
-  if (state.version() >= kThirdClusterVersion) more_bytes += encoded_size(state.panel()) + sizeof(uint8_t);
+  if (state.version() >= kThirdClusterVersion)
+    more_bytes += encoded_size(state.panel()) + sizeof(uint8_t) + encoded_size(state.handover());
   std::string content = state.snapshot();
   content.resize(content.size() - sizeof(uint64_t) - encoded_size(links) - sizeof(SeqNum) -
                  sizeof(kTagHashVersion) - encoded_size(std::vector<Offset>()) -

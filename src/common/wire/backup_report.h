@@ -30,6 +30,14 @@ struct BackupReport {
   std::string problem;
 };
 
+// From any copier to the leading sequencer, until the metalog has it. See entry::Handover.
+struct HandoverNews {
+  static constexpr uint8_t kType = 179;
+  IncarnationId incarnation{};
+  uint64_t step = 0;
+  bool stops_log = false;
+};
+
 // From version 5 on, a status ends with this if the leader's file has a backup.
 struct BackupStatus {
   Duration lag{};  // As a stream's, for the slowest.

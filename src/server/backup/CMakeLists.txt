@@ -1,1 +1,1 @@
-metalog_library(backup metalog_sequencer metalog_storage FOLDERS continuous)
+metalog_library(backup metalog_sequencer metalog_storage FOLDERS continuous standby)

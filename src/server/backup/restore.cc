@@ -1,6 +1,7 @@
 #include "server/backup/restore.h"
 
 #include <deque>
+#include <iomanip>
 
 #include "server/backup/index_estimate.h"
 #include "server/backup/job.h"
@@ -119,7 +120,8 @@ class StorageRestore final : public Restore {
     if (stage_ == Stage::kCheckpointing && !index_->checkpoint_running()) stage_ = Stage::kAnchoring;
     // With an anchor, the loop halts under sequencers that weren't restored from this backup.
     if (stage_ == Stage::kAnchoring && anchor_.known() && !ended()) end(check_room_for_index());
-    if (log_->full()) end(Failure{"a storage node's disk has no room for its part of the backup"});
+    if (log_->full())
+      end(Failure{"a storage node's disk has no room for its part of the backup"});
     const Time next = std::min(log_->poll(), index_->poll());
     if (stage_ == Stage::kAnchoring) return std::min(next, anchor_.poll(options_.state, log_->synced()));
     // The log and the index take in finished work when they are polled, which was too late for this turn.
@@ -257,19 +259,30 @@ class StorageRestore final : public Restore {
 }  // namespace
 }  // namespace backup
 
+Status check_identity(ClusterId copied, const State& cut, ClusterId configured,
+                      const SequencerOptions& options) {
+  if (copied == configured && cut.shard_count() == options.shards && cut.f() == options.f) return {};
+  return Failure{text("the backup is of a cluster with id = \"", std::hex, std::setfill('0'), std::setw(16),
+                      static_cast<uint64_t>(copied), std::dec, "\", shards = ", cut.shard_count(),
+                      " and f = ", cut.f(), ": put those under [cluster] in every host's file")};
+}
+
 // An anchor is saved once a second, and a shard takes tens of milliseconds to fail over.
 constexpr int kSkippedEpochs = 1000;
 
 Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,
                              uint32_t drawn_bits) {
-  const State& cut = manifest.state;
-  CHECK(options.shards == cut.shard_count() && options.f == cut.f());
   if (Status fits = check_founding(options); !fits) return fits.failure();
-  const entry::Founding plan = backup::plan_placement(manifest, options);
+  return restored_state(manifest, backup::plan_placement(manifest, options), drawn_bits);
+}
+
+State restored_state(const backup::Manifest& manifest, const entry::Founding& plan, uint32_t drawn_bits) {
+  const State& cut = manifest.state;
+  CHECK(plan.replicas.size() == cut.shard_count() && plan.f == cut.f());
   // Each shard's epoch ends, which settles its open links. No boot is named, so the leader then appoints a
   // replica that has loaded the log.
   entry::ShardChanges placement;
-  for (ShardId shard = 0; shard < options.shards; ++shard) {
+  for (ShardId shard = 0; shard < cut.shard_count(); ++shard) {
     placement.changes.push_back({shard, entry::Boot{plan.replicas[shard].front()}, plan.replicas[shard]});
   }
   const auto low_half = static_cast<uint64_t>(id_for_restore(drawn_bits));
@@ -282,7 +295,7 @@ Result<State> restored_state(const backup::Manifest& manifest, const SequencerOp
   // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
   // before.
   order(entry::NewIncarnation{id_for_restore(kPausingRestoreBits | (hash & 0xffff) << 32 | low_half)});
-  order(entry::Membership{options.members});
+  order(entry::Membership{plan.members});
   if (!state.may_serve()) order(entry::Upgrade{kSecondClusterVersion});
   // A host that was left out may have batches of epochs that its anchor doesn't know of yet. Those epochs
   // must end here, with nothing ordered, or its batches would pass for the new history's.

@@ -11,12 +11,19 @@
 
 namespace metalog {
 
+// Fails unless the configuration has the backup's ID, shards and f. The ID seeds the hashes of tags, so it
+// belongs to the data, as the shards do.
+Status check_identity(ClusterId copied, const State& cut, ClusterId configured,
+                      const SequencerOptions& options);
+
 // The cut, and after it a new incarnation of the log with these members and the backup's later erasures.
 // That incarnation's ID is the restore's. Its low half comes from `drawn_bits`, and its high half has a hash
 // of those, the backup and the configuration. So a host that passes the low half of another's ID gets the
 // same ID only if it gets the same State.
 Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,
                              uint32_t drawn_bits);
+// The same for a standby, whose placement was fixed before.
+State restored_state(const backup::Manifest& manifest, const entry::Founding& plan, uint32_t drawn_bits);
 
 struct RestoreOptions {
   // These must outlive the actor. Only blocking reads touch the backup's folder.

@@ -270,6 +270,8 @@ class Engine final : public Actor, public LogClock, Feed::Listener {
   }
 
   void serve_decoded(Address client, const auto& request) {
+    if (feed_.state().handover().stops_log && !std::is_same_v<decltype(request), const wire::Admin&>)
+      return clients_.refuse(caller_of(client, request), {wire::ErrorCode::kUnavailable, kHandedOver});
     const Refusal* refusal = watermarks_.refusal_for(client);
     refusal != nullptr ? clients_.refuse(caller_of(client, request), *refusal) : start(client, request);
   }

@@ -12,6 +12,7 @@
 #include "server/node/restore_folders.h"
 #include "server/node/secret_file.h"
 #include "server/node/sole_sequencer.h"
+#include "server/node/storage_options.h"
 #include "server/relay/relay.h"
 #include "server/runtime/server.h"
 #include "server/runtime/socket.h"
@@ -52,13 +53,7 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
       return [options](Env& env) { return make_sequencer(env, options); };
     }
     case Role::kStorage: {
-      StorageOptions options = config.storage;
-      options.seeds = members;
-      options.has_tenants = !config.secret_file.empty();
-      // The rest is for connections, the index and held files.
-      options.log.open_segments = raise_file_limit() / 4 / node.loops;
-      options.pages.most_files = std::min(options.pages.most_files, options.log.open_segments);
-      options.pages.disk_bytes = std::make_shared<std::atomic<uint64_t>>();
+      StorageOptions options = storage_options(config, node, members);
       options.has_replaced_data = [&has_replaced_data] { return has_replaced_data.load(); };
       return [options](Env& env) { return make_storage(env, options); };
     }
@@ -141,6 +136,9 @@ class Node {
     if (!locked) return locked.failure();
     dir_lock_ = std::move(*locked);
     std::error_code ignored;
+    if (std::filesystem::exists(standby_file(dir_), ignored))
+      return Failure{dir_ +
+                     " is a standby's: it can start once `metalog standby` has ended, after a promotion"};
     if (std::filesystem::exists(restoring_folder(dir_), ignored))
       return Failure{"a restore into " + dir_ + " is unfinished: run `metalog restore` again"};
     has_replaced_data_ = has_replaced_data(dir_);

@@ -20,42 +20,10 @@ namespace fs = std::filesystem;
 constexpr size_t kLoopsAtOnce = 4;
 constexpr Bytes kReplacedPrefix = "replaced-";
 
-Status remove_folder(const std::string& path) {
-  std::error_code error;
-  fs::remove_all(path, error);
-  return error ? Status(system_failure("can't delete " + path, error.value())) : Status();
-}
-
 Status move_folder(const fs::path& from, const fs::path& to) {
   if (rename(from.c_str(), to.c_str()) != 0) return system_failure("can't move " + from.string());
   if (Status synced = sync_folder_at(to.parent_path()); !synced) return synced;
   return sync_folder_at(from.parent_path());
-}
-
-// Only root may be able to read a backup, while the nodes run as the user who owns their folders.
-Status take_parents_owner(const fs::path& path) {
-  if (geteuid() != 0) return {};
-  struct stat parent {};
-  if (stat((path / "..").c_str(), &parent) != 0)
-    return system_failure("can't find the owner above " + path.string());
-  std::error_code error;
-  std::vector<fs::path> paths(fs::recursive_directory_iterator(path, error), {});
-  // The folder comes last, so that its new owner can't change what is being walked.
-  paths.insert(paths.begin(), path);
-  for (auto each = paths.rbegin(); !error && each != paths.rend(); ++each) {
-    if (lchown(each->c_str(), parent.st_uid, parent.st_gid) != 0)
-      error.assign(errno, std::generic_category());
-  }
-  return error ? Status(system_failure("can't change the owner of " + path.string(), error.value()))
-               : Status();
-}
-
-// Those that it makes belong to the owner of the nearest that was there.
-Status make_owned_folders(const fs::path& path) {
-  if (fs::exists(path)) return {};
-  Status status = make_owned_folders(fs::absolute(path).parent_path());
-  if (status) status = make_folders(path);
-  return status ? take_parents_owner(path) : status;
 }
 
 // Moves all of the node's loops into a new folder, and returns that. Empty if it has none.
@@ -124,6 +92,66 @@ void await_clock(uint64_t fence) {
 
 }  // namespace
 
+Status remove_folder(const std::string& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  return error ? Status(system_failure("can't delete " + path, error.value())) : Status();
+}
+
+Status take_parents_owner(const fs::path& path) {
+  if (geteuid() != 0) return {};
+  struct stat parent {};
+  if (stat((path / "..").c_str(), &parent) != 0)
+    return system_failure("can't find the owner above " + path.string());
+  std::error_code error;
+  std::vector<fs::path> paths(fs::recursive_directory_iterator(path, error), {});
+  // The folder comes last, so that its new owner can't change what is being walked.
+  paths.insert(paths.begin(), path);
+  for (auto each = paths.rbegin(); !error && each != paths.rend(); ++each) {
+    if (lchown(each->c_str(), parent.st_uid, parent.st_gid) != 0)
+      error.assign(errno, std::generic_category());
+  }
+  return error ? Status(system_failure("can't change the owner of " + path.string(), error.value()))
+               : Status();
+}
+
+Status make_owned_folders(const fs::path& path) {
+  if (fs::exists(path)) return {};
+  Status status = make_owned_folders(fs::absolute(path).parent_path());
+  if (status) status = make_folders(path);
+  return status ? take_parents_owner(path) : status;
+}
+
+Result<std::unique_ptr<RealDisk>> empty_download_folder(const std::string& scratch) {
+  auto folder = RealDisk::in_folder(fs::path(scratch) / kDownloadFolder);
+  if (!folder) return folder;
+  const auto names = (*folder)->list();
+  if (!names) return names.failure();
+  for (const std::string& name : *names) {
+    if (Status removed = (*folder)->remove(name); !removed) return removed.failure();
+  }
+  return folder;
+}
+
+Result<Fd> lock_node(const Config& config, const NodeConfig& node) {
+  const std::string dir = config.path_to(node.dir);
+  if (Status made = make_owned_folders(dir); !made) return made.failure();
+  Result<Fd> lock = lock_folder(dir, 0s);
+  if (lock || lock.failure().error_number != EWOULDBLOCK) return lock;
+  return Failure{fs::exists(standby_file(dir)) ? "`metalog standby` is running for " + node.name
+                                               : node.name + " is running: stop the cluster before a restore",
+                 EWOULDBLOCK};
+}
+
+Status remove_replaced_data(const std::string& dir) {
+  const auto found = replaced_folders(dir);
+  if (!found) return found.failure();
+  for (const std::string& folder : *found) {
+    if (Status removed = remove_folder(folder); !removed) return removed;
+  }
+  return {};
+}
+
 bool has_replaced_data(const std::string& dir) {
   const auto found = replaced_folders(dir);
   return !found || !found->empty();
@@ -145,7 +173,7 @@ Status FolderRestore::build(const std::function<Result<Disk*>()>& fetch, const P
   Status status;
   for (auto node = nodes_.begin(); status && node != nodes_.end(); ++node) status = take_folder(*node);
   for (const NodeConfig& node : nodes_) {
-    if (status) read_old_folders(node);
+    if (status && !is_standbys_) read_old_folders(node);
   }
   const Result<Disk*> folder = status ? fetch() : status.failure();
   status = folder ? check_erasures_stay(old_metalogs_) : folder.failure();
@@ -160,12 +188,11 @@ Status FolderRestore::build(const std::function<Result<Disk*>()>& fetch, const P
 
 Status FolderRestore::take_folder(const NodeConfig& node) {
   const std::string dir = dir_of(node);
-  if (Status made = make_owned_folders(dir); !made) return made;
-  Result<Fd> lock = lock_folder(dir, 0s);
-  if (!lock && lock.failure().error_number == EWOULDBLOCK)
-    return Failure{node.name + " is running: stop the cluster before a restore"};
-  if (!lock) return lock.failure();
-  locks_.push_back(std::move(*lock));
+  if (!is_standbys_) {
+    Result<Fd> lock = lock_node(config_, node);
+    if (!lock) return lock.failure();
+    locks_.push_back(std::move(*lock));
+  }
   const std::string restoring = restoring_folder(dir);
   if (!fs::exists(restoring)) marked_.push_back(restoring);
   for (size_t loop = 0; loop < node.loops; ++loop) {
@@ -199,7 +226,9 @@ Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) co
     progress(done += bytes, total);
   };
   std::map<dev_t, uint64_t> reserved_bytes;
-  const wire::Carried carried = old_metalogs_.carried_to(state_);
+  // A standby's storage is built long before the restore that it could carry something to.
+  const wire::Carried carried =
+      is_standbys_ && role == Role::kStorage ? wire::Carried() : old_metalogs_.carried_to(state_);
 
   Mailbox<std::pair<size_t, Status>> endings;
   Dialer dialer(nullptr);
@@ -234,7 +263,7 @@ Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) co
 }
 
 Result<std::vector<std::string>> FolderRestore::install() {
-  CHECK(locks_.size() == nodes_.size());
+  CHECK(is_standbys_ || locks_.size() == nodes_.size());
   std::vector<std::string> old;
   for (const NodeConfig& node : nodes_) {
     const std::string dir = dir_of(node);

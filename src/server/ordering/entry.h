@@ -205,6 +205,13 @@ struct SetWitnesses {
   std::vector<WitnessSet> sets;
 };
 
+// The newest step of a handover to a standby, as the backup's place has it. Written from the third cluster
+// version on.
+struct Handover {
+  uint64_t step = 0;
+  bool stops_log = false;  // No record, trim or erasure follows, until a later step or a restore.
+};
+
 }  // namespace metalog::entry
 
 namespace metalog {
@@ -216,7 +223,7 @@ using Entry =
                  entry::Declaration, entry::NewIncarnation, entry::OldErase, entry::Erase, entry::LinksClosed,
                  entry::WindowTick, entry::SetQuota, entry::QuotaUse, entry::Upgrade, entry::CaughtUp,
                  entry::WindowDeclaration, entry::FiledReports, entry::SetObjectTerms,
-                 entry::ComingForgetting, entry::SetWitnesses>;
+                 entry::ComingForgetting, entry::SetWitnesses, entry::Handover>;
 
 struct EntryHeader {
   uint64_t hash = 0;

@@ -13,6 +13,7 @@ constexpr int kReportsInAFenceTimeout = 32;
 Feed::Feed(Env& env, const FeedOptions& options, Listener& listener)
     : env_(env),
       listener_(listener),
+      is_engines_(options.engine.role == Role::kEngine),
       applier_(env, *this, options.keeps_seq_ranges),
       hints_(applier_.state()),
       upstream_(env, options.seeds, !options.keeps_seq_ranges, options.is_near),
@@ -48,6 +49,7 @@ bool Feed::receive(Address from, const Message& message) {
 std::string Feed::problem() const {
   if (!connected()) return outage();
   if (state().index() != MetaIndex() && !state().may_serve()) return kAwaitsSecondVersion;
+  if (is_engines_ && state().handover().stops_log) return kHandedOver;
   return fences_.failing() ? "it hears the leading sequencer, but gets no answer from a majority" : "";
 }
 
@@ -109,6 +111,7 @@ void Feed::on_fence_reply(Address from, wire::FenceReply reply) {
 }
 
 void Feed::pass_fences() {
+  if (is_engines_ && state().handover().stops_log) return;  // The standby may have later records.
   while (state().may_serve() && !unapplied_.empty() && unapplied_.front().index <= state().index()) {
     if (!applier_.check_incarnation(unapplied_.front().index, unapplied_.front().incarnation)) return;
     CHECK(unapplied_.front().ticket > fenced_);

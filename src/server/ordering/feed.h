@@ -69,7 +69,7 @@ class Feed : Applier::Listener {
   void want_tags(ShardId shard, Duration lease) { upstream_.want_tags(shard, lease); }
 
   // Once fenced() reaches the ticket, the State has every entry that anyone had applied at this call.
-  // No fence passes before the State may serve.
+  // No fence passes before the State may serve, and none of an engine while a handover has stopped the log.
   FenceTicket request_fence() { return fences_.request(); }
   FenceTicket fenced() const { return fenced_; }
   // No one had seen a later sequence number when fenced() was requested. At most the State's tail.
@@ -103,6 +103,7 @@ class Feed : Applier::Listener {
 
   Env& env_;
   Listener& listener_;
+  const bool is_engines_;
   Applier applier_;
   Hints hints_;
   Upstream upstream_;

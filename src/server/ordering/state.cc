@@ -96,6 +96,21 @@ Lineage State::lineage() const {
   return {incarnations_.current(), incarnations_.kept.back().first, index_};
 }
 
+void State::stand_by(const entry::Founding& site, const entry::Boot& boot) {
+  CHECK(site.replicas.size() == shards_.size());
+  members_ = site.members;
+  draining_.clear();
+  boots_ = {boot};
+  panel_ = {};
+  for (ShardId id = 0; id < shard_count(); ++id) {
+    ShardState& shard = shards_[id];
+    shard.primary = members_.front().address();
+    // No cut has counted on them, so they needn't ask whether they have lost ordered entries.
+    shard.replicas = shard.newcomers = site.replicas[id];
+    shard.replicas.insert(shard.replicas.begin(), shard.primary);
+  }
+}
+
 void State::stop_keeping_seq_ranges() {
   keeps_seq_ranges_ = false;
   id_window_.past_trims = {};
@@ -300,6 +315,12 @@ bool State::take_in(const entry::SetWitnesses& entry) {
   return true;
 }
 
+bool State::take_in(const entry::Handover& handover) {
+  if (version_ < kThirdClusterVersion || handover.step <= handover_.step) return false;
+  handover_ = handover;
+  return true;
+}
+
 bool State::take_in(const entry::Declaration& declaration) {
   std::erase_if(policies_.declarations,
                 [&](const entry::Declaration& old) { return old.boot.address == declaration.boot.address; });
@@ -318,7 +339,10 @@ bool State::take_in(const entry::WindowDeclaration& declaration) {
 bool State::take_in(const entry::NewIncarnation& incarnation) {
   if (incarnation.id == IncarnationId{} || incarnations_.knows(incarnation.id)) return false;
   incarnations_.begin({incarnation.id, index_ + 1, tail_});
-  if (is_of_restore(incarnation.id)) panel_ = {};
+  if (is_of_restore(incarnation.id)) {
+    panel_ = {};
+    handover_ = {};
+  }
   return true;
 }
 

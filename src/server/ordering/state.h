@@ -44,6 +44,8 @@ struct TrimPoint {
 inline constexpr const char* kAwaitsSecondVersion =
     "the cluster has version 1, and serves once every node of its file is up with release 0.5.0 or later";
 
+inline constexpr const char* kHandedOver = "the cluster has stopped, to hand over to its standby";
+
 enum class Verdict { kPending, kOrdered, kDead };
 
 struct ShardState {
@@ -102,6 +104,10 @@ class State {
   // Makes cuts much cheaper, for a node that takes what it needs from each Change. It has no completions
   // then, takes abridged entries too, and can make no snapshot.
   void stop_keeping_seq_ranges();
+  // For a standby's storage loops, which follow snapshots of another cluster. The State gets these members
+  // and replicas, and names this boot. The first of the members is every shard's primary, and stands for the
+  // backup. No entry may follow.
+  void stand_by(const entry::Founding& site, const entry::Boot& boot);
   std::string snapshot() const;
   // Fails with EPROTO if the release is too old for it.
   static Result<State> from_snapshot(Bytes snapshot, const SoftwareRelease& reader = this_release());
@@ -196,6 +202,7 @@ class State {
   BootId boot_of(Address replica) const;
   Tenure tenure(Address loop) const { return {boot_of(loop), index_}; }
 
+  const entry::Handover& handover() const { return handover_; }
   const WitnessPanel& panel() const { return panel_; }
   const Trims& trims() const { return trims_; }
   const IdWindow& id_window() const { return id_window_; }
@@ -247,6 +254,7 @@ class State {
   bool take_in(const entry::Upgrade& upgrade);
   bool take_in(const entry::SetObjectTerms& entry);
   bool take_in(const entry::SetWitnesses& entry);
+  bool take_in(const entry::Handover& handover);
 
   bool trims_are_in_order() const;
   void note_past_trim();
@@ -282,6 +290,7 @@ class State {
   std::vector<Address> draining_;
   std::vector<entry::Boot> boots_;  // By rising address.
   WitnessPanel panel_;
+  entry::Handover handover_;
   Trims trims_;
   IdWindow id_window_;
   SeqNum coming_forgetting_;

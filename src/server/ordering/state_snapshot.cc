@@ -2,8 +2,8 @@
 // hash, a list, the IdWindow and the Quotas in the common encoding, and then a u64 checksum. The list is
 // empty, except that in format 5 it has each shard's length at the last trim. From the second cluster
 // version on, each shard's newcomers, the declared windows, the ReportReceipts, the ObjectTerms and the
-// coming forgetting come before the checksum, and from the third on, the WitnessPanel and whether it has a
-// name.
+// coming forgetting come before the checksum, and from the third on, the WitnessPanel, whether it has a
+// name, and the Handover.
 #include <algorithm>
 
 #include "server/ordering/state.h"
@@ -108,7 +108,8 @@ std::string State::snapshot() const {
            ? encoded(newcomers) + encoded(declared_windows_) + encoded(receipts_) + encoded(object_terms_) +
                  encoded(uint8_t{has_first_versions_records_}) + encoded(coming_forgetting_)
            : "") +
-      (version_ >= kThirdClusterVersion ? encoded(panel_) + encoded(uint8_t{is_named_}) : "");
+      (version_ >= kThirdClusterVersion ? encoded(panel_) + encoded(uint8_t{is_named_}) + encoded(handover_)
+                                        : "");
   return content + encoded(hash64(content));
 }
 
@@ -154,7 +155,10 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   // Snapshots of the second cluster version end here.
   WitnessPanel panel;
   uint8_t is_named = 0;
-  if ((!rest.empty() && (!take(rest, panel) || !take(rest, is_named))) || !rest.empty()) return damaged;
+  entry::Handover handover;
+  if ((!rest.empty() && (!take(rest, panel) || !take(rest, is_named) || !take(rest, handover))) ||
+      !rest.empty())
+    return damaged;
   if (!std::ranges::is_sorted(quotas.accounts, {}, &QuotaAccount::tenant)) return damaged;
   if (!std::ranges::is_sorted(receipts.kept, {}, &ReportReceipts::Receipt::boot)) return damaged;
 
@@ -194,6 +198,7 @@ Result<State> State::from_snapshot(Bytes snapshot, const SoftwareRelease& reader
   state.object_terms_ = object_terms;
   state.coming_forgetting_ = coming_forgetting;
   state.panel_ = std::move(panel);
+  state.handover_ = handover;
   state.quotas_ = std::move(quotas);
   state.receipts_ = std::move(receipts);
   constexpr uint64_t kMostRecords = uint64_t{1} << 63;

@@ -1,6 +1,7 @@
 #include "server/backup/continuous/continuous.h"
 
 #include "server/backup/continuous/copier.h"
+#include "server/backup/continuous/handover_watch.h"
 #include "server/backup/continuous/life_chooser.h"
 
 namespace metalog {
@@ -24,8 +25,9 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
   void lost(Address peer) override { feed_.lost(peer); }
 
   Time poll() override {
-    if (copier_ && copier_->is_outdated()) leave_life();
-    if (!copier_) join_life();
+    handover_.poll();
+    if (copier_ && (copier_->is_outdated() || !handover_.may_copy())) leave_life();
+    if (!copier_ && handover_.may_copy()) join_life();
     if (env_.now >= tick_at_) tick();
     shared_.look_at_link();
     const Time next = copier_ ? copier_->poll() : kNever;
@@ -73,6 +75,7 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
     report_at_ = env_.now + options_.interval / 2;
     wire::BackupReport report{feed_.state().incarnations().current(), options_.node};
     copier_ ? copier_->describe(report) : void(report.problem = chooser_.problem());
+    if (report.problem.empty() || !handover_.may_copy()) report.problem = handover_.problem();
     reported_erasures_ = report.listed_erasures;
     if (report.problem.empty() != problem_.empty() ||
         (report.problem != problem_ && env_.now >= log_again_at_)) {
@@ -92,6 +95,7 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
   Feed feed_;
   Shared shared_{env_, options_.copying, feed_.state()};
   LifeChooser chooser_{env_, options_, feed_, shared_};
+  HandoverWatch handover_{env_, options_, feed_};
   std::optional<Copier> copier_;
   Time tick_at_{};
   Time measured_at_{};

@@ -25,6 +25,15 @@ Result<Listed> add_page(Bucket& bucket, const Life& life, const ErasurePage& pag
   return Listed{other->last(), other->incarnations.current() == page.incarnations.current()};
 }
 
+// A promoted standby reads the pages after its decision. So a page counts only if that is still to come.
+Result<Listed> add_page_for_standby(Bucket& bucket, const Life& life, const ErasurePage& page) {
+  Result<Listed> listed = add_page(bucket, life, page);
+  if (!listed) return listed;
+  const Result<HandoverStep> step = newest_step(bucket, life.restore);
+  if (!step) return step.failure();
+  return step->is_decided() ? Failure{"its standby has been promoted"} : listed;
+}
+
 Result<bool> is_newest(Bucket& bucket, const Life& life) {
   const Result<Life> own = read_life(bucket, life.number);
   const Result<Life> next = own ? read_life(bucket, life.number + 1) : own;
@@ -128,7 +137,7 @@ void Copier::list_erasures() {
   const uint64_t last = std::min(followed.count(), listed + kMaxPageErasures);
   for (uint64_t number = page.first; number <= last; ++number) page.erasures.push_back(followed.at(number));
   listing_.start([&bucket = context_.bucket, life = context_.life,
-                  page = std::move(page)] { return add_page(bucket, life, page); },
+                  page = std::move(page)] { return add_page_for_standby(bucket, life, page); },
                  [this, wanted = followed.count()](const Listed& found) {
                    if (!found.is_own_history) return void(is_outdated_ = true);
                    context_.listed_erasures = found.last;

@@ -11,10 +11,11 @@ namespace metalog::backup {
 namespace {
 
 constexpr size_t kNameDigits = 16;
+constexpr size_t kNewestPoints = 64;
 // Most heads fit.
 constexpr uint64_t kFirstReadBytes = 8 * kKiB;
 
-// A life's own object has the ID zero.
+// A life's own object and a handover's step have the ID zero.
 FileFormat format_of(uint64_t life_id) {
   return {.magic = 0x4b55424d /* "MBUK" */, .version = 1, .cluster = ClusterId{life_id}};
 }
@@ -60,6 +61,19 @@ uint64_t size_of_envelopes(Bytes bytes, size_t count) {
 std::string life_key(uint64_t number) { return text(kLivesFolder, '/', name_of(number)); }
 std::string page_key(const Life& life, uint64_t first) {
   return text(life.erasures_folder(), '/', name_of(first));
+}
+
+std::string step_key(IncarnationId of_restore, uint64_t number) {
+  return text("handovers/", format_restore_id(of_restore), '-', number);
+}
+
+Result<std::vector<PointName>> points_among(const Result<std::vector<std::string>>& names) {
+  if (!names) return names.failure();
+  std::vector<PointName> points;
+  for (const std::string& name : *names) {
+    if (const std::optional<PointName> point = PointName::from(name)) points.push_back(*point);
+  }
+  return points;
 }
 
 bool take_number(Bytes& in, uint64_t& number, int base) {
@@ -171,13 +185,25 @@ Result<State> read_point(Bucket& bucket, const Life& life, const PointName& poin
 }
 
 Result<std::vector<PointName>> list_points(Bucket& bucket, const Life& life, uint64_t served_ms) {
-  const auto names = list_all(bucket, life.points_folder(), name_of(served_ms));
-  if (!names) return names.failure();
-  std::vector<PointName> points;
-  for (const std::string& name : *names) {
-    if (const std::optional<PointName> point = PointName::from(name)) points.push_back(*point);
+  return points_among(list_all(bucket, life.points_folder(), name_of(served_ms)));
+}
+
+Result<std::vector<PointName>> list_newest_points(Bucket& bucket, const Life& life) {
+  return points_among(bucket.list(life.points_folder(), "", kNewestPoints));
+}
+
+Status create_step(Bucket& bucket, IncarnationId of_restore, const HandoverStep& step) {
+  return create(bucket, step_key(of_restore, step.number), wrapped(0, step));
+}
+
+Result<HandoverStep> newest_step(Bucket& bucket, IncarnationId of_restore, HandoverStep known) {
+  for (;;) {
+    const std::string key = step_key(of_restore, known.number + 1);
+    const Result<HandoverStep> next = read_wrapped<HandoverStep>(bucket, 0, key);
+    if (!next) return next.failure().error_number == ENOENT ? known : next;
+    if (next->number != known.number + 1 || next->kind > HandoverStep::Kind::kDecided) return damage(key);
+    known = *next;
   }
-  return points;
 }
 
 bool Head::has_bases() const { return std::ranges::count(shards, 0U, &ShardHead::base_object) == 0; }

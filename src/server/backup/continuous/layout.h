@@ -14,6 +14,10 @@ std::string name_of(uint64_t number);
 std::optional<uint64_t> number_in(Bytes name);
 bool is_missing_or_damaged(const Failure& failure);
 
+inline IncarnationId last_restore_of(const State& state) {
+  return state.incarnations().last_restore().value_or(IncarnationId{});
+}
+
 // One unbroken backup, which begins with a full copy. A restore of the cluster begins the next, and so does a
 // loss in the bucket.
 struct Life {
@@ -80,6 +84,31 @@ Status put_point(Bucket& bucket, const Life& life, const PointName& point, Bytes
 Result<State> read_point(Bucket& bucket, const Life& life, const PointName& point);
 // Those whose served time is no later, newest first.
 Result<std::vector<PointName>> list_points(Bucket& bucket, const Life& life, uint64_t served_ms = UINT64_MAX);
+// With one request, so only the last minute's or so.
+Result<std::vector<PointName>> list_newest_points(Bucket& bucket, const Life& life);
+
+// A handover to a standby goes in steps. Each is created once, after the one before, so commands that race
+// agree. Each restore of the cluster has its own row of them.
+struct HandoverStep {
+  enum class Kind : uint8_t { kCancelled, kAsked, kDecided };
+
+  bool stops_log() const { return kind != Kind::kCancelled; }
+  bool is_decided() const { return kind == Kind::kDecided; }
+
+  uint64_t number = 0;  // Zero before the first.
+  Kind kind = Kind::kCancelled;
+  uint64_t origin = 0;
+  // The decision: the standby with this plan begins that restore, from that point of that life.
+  uint64_t site = 0;
+  IncarnationId restore{};
+  uint64_t life = 0;
+  PointName point;
+};
+
+// Both are for the cluster with this last restore.
+Status create_step(Bucket& bucket, IncarnationId of_restore, const HandoverStep& step);
+// It looks only past the `known` one.
+Result<HandoverStep> newest_step(Bucket& bucket, IncarnationId of_restore, HandoverStep known = {});
 
 // What a stream has of one shard, with all its objects so far.
 struct ShardHead {
@@ -131,6 +160,7 @@ struct Chunk {
   uint64_t piece = 0;  // Its ID. A Base names those that belong to it.
   Offset end;          // As the piece's.
   std::string body;
+  uint64_t erasures = 0;  // It has no data of so many.
 };
 
 struct Base {

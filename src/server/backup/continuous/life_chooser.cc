@@ -3,10 +3,6 @@
 namespace metalog::backup {
 namespace {
 
-IncarnationId last_restore_of(const State& state) {
-  return state.incarnations().last_restore().value_or(IncarnationId{});
-}
-
 uint32_t streams_for(const State& state) {
   uint32_t loops = 0;
   for (const Member& member : state.members()) loops += member.role == Role::kStorage ? member.loops : 0;

@@ -5,6 +5,8 @@ namespace {
 
 using Part = WholePoint::Part;
 
+constexpr uint64_t kRecentHeads = 4;
+
 size_t shards_of(uint32_t stream, const Life& life, const State& state) {
   return (state.shard_count() - stream + life.streams - 1) / life.streams;
 }
@@ -36,8 +38,10 @@ Result<const Head*> LifeReader::last_head_where(uint32_t stream,
   Result<const Head*> newest = newest_head(stream);
   if (!newest || *newest == nullptr || holds(**newest)) return newest;
   const Head* last = nullptr;
+  // What a standby looks for is among the last few, so those are tried first.
+  const uint64_t recent = (*newest)->number - std::min((*newest)->number, kRecentHeads);
   for (uint64_t low = 0, high = (*newest)->number; high > low + 1;) {
-    const uint64_t middle = low + (high - low) / 2;
+    const uint64_t middle = high > recent ? high - 1 : low + (high - low) / 2;
     Result<const Head*> head = head_upto(stream, middle);
     if (!head) return head;
     if (*head != nullptr && !holds(**head)) {
@@ -123,6 +127,20 @@ Result<std::optional<WholePoint>> LifeReader::newest_whole(std::span<const Point
   for (const PointName& point : points.subspan(first)) {
     auto whole = if_whole(point);
     if (!whole || *whole) return whole;
+  }
+  return std::optional<WholePoint>();
+}
+
+Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::vector<Life>& lives) {
+  for (size_t at = lives.size(); at-- > 0;) {
+    const Life& life = lives[at];
+    if (life.is_damaged()) continue;
+    LifeReader reader(bucket, life);
+    for (const bool lists_all : {false, true}) {
+      const auto points = lists_all ? list_points(bucket, life) : list_newest_points(bucket, life);
+      if (!points) return points.failure();
+      if (auto whole = reader.newest_whole(*points); !whole || *whole) return whole;
+    }
   }
   return std::optional<WholePoint>();
 }

@@ -46,4 +46,8 @@ class LifeReader {
   std::map<std::pair<uint32_t, uint64_t>, std::optional<Head>> heads_;  // The answers of `head_upto`.
 };
 
+// Of the newest life that has one. It takes only a few requests, however many points there are, unless a
+// stream is far behind.
+Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::vector<Life>& lives);
+
 }  // namespace metalog::backup

@@ -13,11 +13,11 @@ uint64_t digest_of(const State& state) {
                     entries, state.trims().index.value, state.trims().forgotten_before().value,
                     state.id_window().forget_wanted.value, state.erasures().count(),
                     state.members_index().value, state.quotas().version.value, state.last_fence(),
-                    static_cast<uint64_t>(state.incarnations().current())}) +
+                    state.handover().step, static_cast<uint64_t>(state.incarnations().current())}) +
                 encoded(state.version()));
 }
 
-enum class Left { kNothingWhole, kMore, kNothing };
+enum class Left { kAll, kMore, kNothing };
 
 // A point must never outlast the erasures that follow it. So those go last, and the oldest life first.
 Result<bool> remove_older_lives(Bucket& bucket, const Life& life) {
@@ -66,7 +66,11 @@ Result<Left> expire_some(Bucket& bucket, const Life& life, uint64_t expired_ms, 
   LifeReader reader(bucket, life);
   const auto oldest = reader.newest_whole(*old);
   if (!oldest) return oldest.failure();
-  if (!*oldest) return Left::kNothingWhole;
+  if (!*oldest) return Left::kAll;
+  // A promotion that is asked for after this takes no older point.
+  const Result<HandoverStep> step = newest_step(bucket, life.restore);
+  if (!step) return step.failure();
+  if (step->stops_log()) return Left::kAll;
   Result<bool> has_more = remove_some(bucket, life.points_folder(), (*oldest)->name.name());
   if (has_more && !*has_more && may_have_older_lives) has_more = remove_older_lives(bucket, life);
   if (has_more && !*has_more) has_more = remove_old_pages(bucket, reader, **oldest);

@@ -46,6 +46,19 @@ Result<Restorable> Restorable::find(Bucket& bucket, const PointChoice& choice) {
   return std::move(*found);
 }
 
+Result<Restorable> Restorable::of(Bucket& bucket, WholePoint point, bool downloads) {
+  Restorable found(bucket, std::move(point));
+  found.downloads_ = downloads;
+  const auto lives = read_lives(bucket);
+  if (!lives) return lives.failure();
+  for (const Life& life : *lives) {
+    const auto points = life.is_damaged() ? std::vector<PointName>() : list_newest_points(bucket, life);
+    if (!points) return points.failure();
+    if (Status read = found.read_later_history(life, *points); !read) return read.failure();
+  }
+  return found;
+}
+
 Status Restorable::read_later_history(const Life& life, std::span<const PointName> points) {
   if (!points.empty() && oldest_ms_ == 0) oldest_ms_ = points.back().time_ms;
   for (const PointName& point : points) {
@@ -85,11 +98,12 @@ Status Restorable::read_erasures(const Life& life) {
     if (!head) return head.failure();
     if (*head == nullptr) continue;
     listed = std::max(listed, (*head)->erasures);
-    if (is_own) needless = std::min(needless, (*head)->sweep.swept);
+    if (is_own && downloads_) needless = std::min(needless, (*head)->sweep.swept);
   }
   const Result<uint64_t> newest_page = newest_in(*bucket_, life.erasures_folder());
   if (!newest_page) return newest_page.failure();
-  auto pages = read_pages(*bucket_, life, 0);
+  // The page with the point's last erasure ends the reading.
+  auto pages = read_pages(*bucket_, life, is_own && !downloads_ && needless > 0 ? needless - 1 : 0);
   if (!pages) return pages.failure();
   has_lost_erasures_ |=
       listed_through(*pages, std::max(needless, life.erasures_before)) < std::max(listed, *newest_page);
@@ -101,6 +115,13 @@ void Restorable::add_later_history(OldMetalogs& old, uint64_t unix_ms) const {
   for (const ErasurePage& page : pages_)
     old.read_listed(page.incarnations, page.index, page.first, page.erasures);
   for (const State& state : newest_states_) old.raise_fence(fence_reached_by(state, unix_ms));
+}
+
+bool Restorable::strands_erasures() const {
+  const Manifest manifest = outline();
+  OldMetalogs old(manifest, 0, 0);
+  add_later_history(old, 0);
+  return !old.folders_with_stranded_erasures().empty();
 }
 
 Manifest Restorable::outline() const {
@@ -117,6 +138,7 @@ Manifest Restorable::outline() const {
 }
 
 Result<Manifest> Restorable::download(const DownloadOptions& options) const {
+  CHECK(downloads_);
   const State& state = point_.state;
   Manifest manifest = outline();
   Erasures erasures;

@@ -33,6 +33,8 @@ class Restorable {
  public:
   // Fails with ENOENT if the bucket has no continuous backup.
   static Result<Restorable> find(Bucket& bucket, const PointChoice& choice);
+  // For a standby, which has its point. Without a download, it reads only the erasures that follow that.
+  static Result<Restorable> of(Bucket& bucket, WholePoint point, bool downloads);
 
   const PointName& name() const { return point_.name; }
   PointId id() const { return {point_.life.number, point_.name.index}; }
@@ -43,6 +45,8 @@ class Restorable {
   bool has_lost_erasures() const { return has_lost_erasures_; }
   // The backup was interrupted after this point, for so long that it never learned of some.
   bool has_missed_erasures() const { return has_missed_erasures_; }
+  // They followed the restore of an earlier point, and can't be applied to this one.
+  bool strands_erasures() const;
   // Passes on the erasures and the fences that followed the point.
   void add_later_history(OldMetalogs& old, uint64_t unix_ms) const;
 
@@ -60,6 +64,7 @@ class Restorable {
 
   Bucket* bucket_;
   WholePoint point_;
+  bool downloads_ = true;
   uint64_t oldest_ms_ = 0;
   uint64_t newest_ms_ = 0;
   std::vector<ErasurePage> pages_;

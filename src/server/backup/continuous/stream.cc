@@ -198,6 +198,7 @@ void Stream::add(ShardId shard, ChunkKind kind, const Piece& piece, std::string 
 }
 
 void Stream::gather(Chunk chunk) {
+  chunk.erasures = context_.shared.erasures.count();
   gathered_bytes_ += chunk.body.size();
   chunks_.push_back(std::move(chunk));
   has_news_ = true;

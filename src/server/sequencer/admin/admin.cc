@@ -83,6 +83,8 @@ void Admin::on_request(Address from, const wire::AdminRequest& request) {
   if (!command) return send(from, request.token, refusal("the command is malformed or unknown"));
   if (request.incarnation && *request.incarnation != raft_.tip().incarnations().current_in_short()) return;
   if (!raft_.tip().may_serve() && !manages_cluster(*command)) return;  // The engine repeats it.
+  if (raft_.tip().handover().stops_log && !manages_cluster(*command))
+    return send(from, request.token, {.error = wire::ErrorCode::kUnavailable, .result = kHandedOver});
   if (changes_members(*command) && request.members_index < raft_.tip().members_index())
     return send(from, request.token, waiting_for(kLastChange));
   std::visit([&](const auto& body) { serve({from, request.token}, body); }, *command);
@@ -136,6 +138,7 @@ void Admin::serve(const wire::Commander& commander, const Command& command) {
 void Admin::poll() {
   eraser_.poll();
   answer_reports();
+  if (raft_.tip().handover().stops_log) forgetting_.clear();  // Their engines repeat them.
   if (!forgetting_.empty() && raft_.tip().trims().forgotten_before() >= awaited_forgetting_) {
     for (const auto& [commander, command] : std::exchange(forgetting_, {})) serve(commander, command);
   }

@@ -81,7 +81,8 @@ void Eraser::poll() {
   if (!in_flight) std::ranges::move(std::exchange(proposed_, {}), std::back_inserter(committed_));
   // After a large job, every snapshot would otherwise have its whole list until the next erasure.
   const bool may_compact = env_.now >= compact_at_ && raft_.tip().erasures().weight() > kept_erasures_;
-  const bool may_propose = !in_flight && env_.now >= paused_until_ && (!gathered_.empty() || may_compact);
+  const bool is_paused = env_.now < paused_until_ || raft_.tip().handover().stops_log;
+  const bool may_propose = !in_flight && !is_paused && (!gathered_.empty() || may_compact);
   if ((committed_.empty() && !may_propose) || !have_erasures_spread()) return;
   const Slowest behind = slowest();
   for (const Call& call : std::exchange(committed_, {})) answer(call, behind);

@@ -1,0 +1,190 @@
+// `metalog standby` keeps restoring a continuous backup, and `metalog promote` makes a cluster of that.
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/restore_target.h"
+#include "cli/validators.h"
+#include "cli/workflow_report.h"
+#include "server/node/config_file.h"
+#include "server/node/files.h"
+#include "server/node/restore_folders.h"
+#include "server/node/standby_host.h"
+#include "server/node/standby_mark.h"
+#include "server/sequencer/placement/placement.h"
+
+namespace metalog::cli {
+namespace {
+
+using backup::Goal;
+
+constexpr Duration kLookAgain = 200ms;
+// The log is stopped until the standby has caught up.
+constexpr uint64_t kLongestLagMs = 30'000;
+
+struct PromoteFlags : TargetFlags {
+  bool force = false;
+  bool cancel = false;
+  bool check = false;
+  int timeout_seconds = 60;
+};
+
+struct Target {
+  Config config;
+  std::vector<NodeConfig> nodes;
+};
+
+Result<Target> target_of(const TargetFlags& flags) {
+  Result<Config> config = load_config(flags.config_file());
+  if (!config) return config.failure();
+  if (Status fits = check_founding(config->sequencer_options()); !fits) return fits.failure();
+  auto nodes = flags.chosen_nodes(*config);
+  if (!nodes) return nodes.failure();
+  return Target{std::move(*config), std::move(*nodes)};
+}
+
+Status create_local_cluster(const TargetFlags& flags, backup::Bucket& bucket) {
+  const Result<backup::Restorable> point = backup::Restorable::find(bucket, {});
+  if (!point) return point.failure();
+  const backup::Manifest manifest = point->outline();
+  if (Status made = make_folders(flags.dir); !made) return made;
+  const Result<LocalCluster> cluster = flags.open_or_create_for(manifest.state);
+  if (!cluster) return cluster.failure();
+  return replace_file(flags.config_file(),
+                      format_config(with_identity_of(cluster->config(), manifest.cluster, manifest.state)));
+}
+
+std::string describe(const Goal& goal) {
+  const std::string end =
+      text("This site is promoted, with the log through record ", goal.point.state.tail());
+  const std::string paused = "No workflow's function is called until you run `metalog functions resume`.\n";
+  if (goal.is_final()) return end + ". The old site had stopped there, so nothing is lost.\n" + paused;
+  return text(
+      end, ", as of ", format_time(goal.point.name.time_ms),
+      ".\nWhat the old site did after that moment is lost, and steps that had their effects then will run "
+      "again. Erase again any tag that was erased later. Keep the old site stopped.\n",
+      paused);
+}
+
+Status run_standby_command(const TargetFlags& flags) {
+  const auto with_place = [&](const Failure& failure) {
+    return Failure{text("can't follow ", flags.place.url, ": ", failure.message)};
+  };
+  const auto bucket = open_bucket(flags.reachable_place());
+  if (!bucket) return bucket.failure();
+  if (flags.config.empty() && !std::filesystem::exists(flags.config_file())) {
+    if (Status made = create_local_cluster(flags, **bucket); !made) return with_place(made.failure());
+  } else if (flags.config.empty()) {
+    if (const auto same = open_or_create(flags.dir, flags.shape); !same) return same.failure();
+  }
+  const Result<Target> target = target_of(flags);
+  if (!target) return target.failure();
+  const Result<Goal> goal = run_standby(target->config, target->nodes, **bucket);
+  if (!goal) return with_place(goal.failure());
+  std::cout << describe(*goal) << "This host's nodes can start.\n";
+  return {};
+}
+
+// The oldest of this host's.
+Result<StandbyMark> own_mark(const Target& target) {
+  std::optional<StandbyMark> oldest;
+  for (const NodeConfig& node : target.nodes) {
+    Result<StandbyMark> mark = read_standby_mark(target.config.path_to(node.dir));
+    if (!mark && mark.failure().error_number != ENOENT) return mark;
+    if (!mark)
+      return Failure{node.name +
+                     " is no standby: it has been promoted, or `metalog standby` hasn't run here"};
+    if (!mark->position) return Failure{"the standby's first copy is unfinished"};
+    if (!oldest || mark->current_ms < oldest->current_ms) oldest = *mark;
+  }
+  return *oldest;
+}
+
+Status check_readiness(const Target& target, const StandbyMark& mark) {
+  for (const NodeConfig& node : target.nodes) {
+    if (lock_node(target.config, node)) return Failure{"`metalog standby` isn't running for " + node.name};
+  }
+  if (!mark.problem.empty()) return Failure{"the standby is held up: " + mark.problem};
+  if (mark.current_ms == 0) return Failure{"the standby has yet to catch up"};
+  const uint64_t lag_ms = std::max(unix_time_ms(), mark.current_ms) - mark.current_ms;
+  if (lag_ms > kLongestLagMs) return Failure{text("the standby is ", lag_ms / 1000, " s behind the backup")};
+  std::cout << "This host's standby is " << std::fixed << std::setprecision(1)
+            << static_cast<double>(lag_ms) / 1000 << " s behind the backup." << std::endl;
+  return {};
+}
+
+// It leaves the old site stopped only if the standby is promoted, or if the bucket can't be reached.
+Result<Goal> await_decision(backup::Handover& handover, Duration timeout) {
+  const auto bits = static_cast<uint32_t>(random_id());
+  std::string why = "the old site hasn't stopped and backed up its last record. If it is lost, add --force";
+  for (const Time deadline = monotonic_now() + timeout; monotonic_now() < deadline;
+       std::this_thread::sleep_for(kLookAgain)) {
+    Result<std::optional<Goal>> goal = handover.decide(bits);
+    if (goal && *goal) return std::move(**goal);
+    if (!goal && goal.failure().error_number == ECANCELED) return goal.failure();
+    if (!goal) why = goal.failure().message;
+  }
+  const Status cancelled = handover.cancel();
+  if (cancelled) return Failure{"the handover is cancelled, since " + why};
+  if (cancelled.failure().error_number == EALREADY) return await_decision(handover, timeout);
+  return Failure{
+      text("the handover is unfinished, and the old site may stay stopped until you run this again, or "
+           "with --cancel: ",
+           cancelled.failure().message)};
+}
+
+Status run_promote(const PromoteFlags& flags) {
+  const Result<Target> target = target_of(flags);
+  if (!target) return target.failure();
+  const Result<StandbyMark> mark = own_mark(*target);
+  if (!mark) return mark.failure();
+  if (!flags.force && !flags.cancel) {
+    if (Status ready = check_readiness(*target, *mark); !ready || flags.check) return ready;
+  }
+  const auto bucket = open_bucket(flags.reachable_place());
+  if (!bucket) return bucket.failure();
+  const backup::Site site(target->config.cluster, target->config.sequencer_options());
+  backup::Handover handover(**bucket, site, *mark->position, flags.force);
+  if (flags.cancel) {
+    const Status cancelled = handover.cancel();
+    if (cancelled) std::cout << "No handover is under way. The old site goes on once it has seen that.\n";
+    return cancelled;
+  }
+  if (Status asked = handover.ask(); !asked) return Failure{"can't promote: " + asked.failure().message};
+  if (!flags.force)
+    std::cout << "The old site is asked to stop. If this is interrupted, run it again, or with --cancel."
+              << std::endl;
+  const Result<Goal> goal = await_decision(handover, std::chrono::seconds(flags.timeout_seconds));
+  if (!goal) return goal.failure();
+  std::cout << describe(*goal) << "On each host, `metalog standby` ends as soon as its nodes can start.\n";
+  return {};
+}
+
+}  // namespace
+
+void add_standby_commands(CLI::App& app) {
+  const auto own = std::make_shared<TargetFlags>();
+  CLI::App& standby = *app.add_subcommand("standby", "Keep restoring a continuous backup, until a promotion");
+  own->add_to(standby);
+  on_run(standby, [own] { return run_standby_command(*own); });
+
+  const auto flags = std::make_shared<PromoteFlags>();
+  CLI::App& promote =
+      *app.add_subcommand("promote", "Stop the backed-up cluster, and make its standby the cluster");
+  flags->add_to(promote, false);
+  auto* force = promote.add_flag("--force", flags->force,
+                                 "Doesn't wait for the old site, so what it hasn't backed up is lost");
+  auto* cancel =
+      promote.add_flag("--cancel", flags->cancel, "Lets the old site go on, after an interrupted promotion")
+          ->excludes(force);
+  promote.add_flag("--check", flags->check, "Only says whether this host's standby is up to date")
+      ->excludes(force, cancel);
+  promote
+      .add_option("--timeout", flags->timeout_seconds, "Seconds to wait for the old site, before it cancels")
+      ->transform(whole_number(1, 86'400))
+      ->capture_default_str();
+  on_run(promote, [flags] { return run_promote(*flags); });
+}
+
+}  // namespace metalog::cli

@@ -1,0 +1,188 @@
+#include "server/backup/standby/follower.h"
+
+#include "server/backup/continuous/context.h"
+#include "server/backup/continuous/task.h"
+
+namespace metalog::backup {
+namespace {
+
+constexpr int kTicksInAnInterval = 100;
+constexpr size_t kMaxMarks = 64;
+
+struct Sighting {
+  std::shared_ptr<const Goal> goal;
+  // The goal's point, or an earlier one if that has dropped erasures which the loops have yet to see.
+  std::shared_ptr<const WholePoint> point;
+};
+
+// The newest that still lists all erasures after the first `known`.
+Result<std::optional<WholePoint>> last_point_listing(Bucket& bucket, const Life& life, uint64_t known) {
+  const auto points = list_points(bucket, life);
+  if (!points) return points.failure();
+  size_t first = 0;
+  for (size_t end = points->size(); first < end;) {
+    const size_t middle = first + (end - first) / 2;
+    const Result<State> state = read_point(bucket, life, (*points)[middle]);
+    if (!state && !is_missing_or_damaged(state.failure())) return state.failure();
+    !state || state->erasures().outdates(known) ? first = middle + 1 : end = middle;
+  }
+  return LifeReader(bucket, life).newest_whole(std::span(*points).subspan(first));
+}
+
+Result<Sighting> look(Bucket& bucket, const Site& site, const Position& own) {
+  Result<Goal> found = find_goal(bucket, site, own);
+  if (!found) return found.failure();
+  const auto goal = std::make_shared<const Goal>(std::move(*found));
+  if (!goal->point.state.erasures().outdates(own.erasures)) return Sighting{goal, {goal, &goal->point}};
+  auto earlier = last_point_listing(bucket, goal->point.life, own.erasures);
+  if (!earlier) return earlier.failure();
+  return Sighting{goal, *earlier ? std::make_shared<const WholePoint>(std::move(**earlier)) : nullptr};
+}
+
+Result<Object> read_wanted(Bucket& bucket, const WholePoint& point, const Supply::Want& want) {
+  const uint32_t stream = want.shard % point.life.streams;
+  if (want.object != 0) {
+    Result<Object> next = read_object(bucket, point.life, stream, want.object, Upto::kChunks);
+    if (next || !is_missing_or_damaged(next.failure())) return next;
+  }
+  LifeReader reader(bucket, point.life);
+  const auto before = reader.last_head_where(stream, [&](const Head& head) {
+    const size_t place = want.shard / point.life.streams;
+    return place < head.shards.size() && head.shards[place].end <= want.from;
+  });
+  if (!before) return before.failure();
+  const uint64_t number =
+      *before != nullptr ? (*before)->number + 1 : point.parts[stream].based.needed.first_object;
+  return read_object(bucket, point.life, stream, number, Upto::kChunks);
+}
+
+// Empty if the backup no longer has it.
+Result<std::optional<Supply::Delivery>> fetch(Bucket& bucket, const WholePoint& point,
+                                              const Supply::Want& want) {
+  const std::optional<Supply::Delivery> none;
+  Result<Object> object = read_wanted(bucket, point, want);
+  if (!object && !is_missing_or_damaged(object.failure())) return object.failure();
+  if (!object ||
+      object->head.shards.size() != point.parts[want.shard % point.life.streams].based.shards.size())
+    return none;
+  Supply::Delivery delivery{std::move(object->head)};
+  Offset end = want.from;
+  for (Chunk& chunk : object->chunks) {
+    if (chunk.kind != ChunkKind::kLog) continue;
+    const auto batches = decode<std::vector<Batch>>(chunk.body);
+    if (!batches || batches->empty()) return none;
+    const Offset first = batches->front().first;
+    if (chunk.shard == want.shard && first <= end) end = std::max(end, chunk.end);
+    delivery.stretches.push_back(
+        std::make_shared<const Supply::Stretch>(Supply::Stretch{first, std::move(chunk)}));
+  }
+  return end < delivery.head.shards[want.shard / point.life.streams].end ? none : std::move(delivery);
+}
+
+class Follower final : public Actor {
+ public:
+  Follower(Env& env, FollowerOptions options) : env_(env), options_(std::move(options)) {}
+
+  void receive(Address /*from*/, const Message& /*message*/) override {}
+  void describe(Health& /*health*/) const override {}
+
+  Time poll() override {
+    if (!report_.flaw.empty() || report_.promotion) return kNever;
+    if (looking_.is_ready() && env_.now >= look_at_) start_looking();
+    for (uint32_t stream = 0; offered_ && stream < offered_->life.streams; ++stream) start_fetching(stream);
+    review();
+    return env_.now + options_.interval / kTicksInAnInterval;
+  }
+
+ private:
+  struct Mark {
+    Position position;
+    std::optional<Time> newest_at;  // Empty for a point on the way.
+  };
+
+  void start_looking() {
+    look_at_ = env_.now + options_.interval;
+    looking_.start([&bucket = options_.bucket, &site = options_.site,
+                    own = report_.position] { return look(bucket, site, own); },
+                   [this, began = env_.now, has_had_all = marks_.empty()](const Sighting& sighting) {
+                     on_sighting(sighting, began, has_had_all);
+                   });
+  }
+
+  void on_sighting(const Sighting& sighting, Time began, bool has_had_all) {
+    goal_ = sighting.goal;
+    // The decision may be for an older point than one that is found meanwhile.
+    if (goal_->step.stops_log() && !goal_->step.is_decided()) return;
+    const Position last = offered_ ? Position::of(offered_->state) : report_.position;
+    const State& newest = goal_->point.state;
+    if (last_restore_of(newest) != last.restore) return void(flaw_ = "the cluster has been restored");
+    if (!continues(newest, last.seen)) {
+      // Damage may hide the newest point for a moment.
+      if (newest.incarnations().current() != last.seen.incarnation || goal_->step.is_decided())
+        flaw_ = "the backup has gone back behind the standby";
+      return;
+    }
+    const bool is_goal = sighting.point.get() == &goal_->point;
+    if (!is_goal && (!sighting.point || sighting.point->state.index() <= last.seen.index)) {
+      if (has_had_all) flaw_ = "the backup has no point that lists the next erasures";
+      return;
+    }
+    offered_ = sighting.point;
+    options_.supply.offer(offered_);
+    if (marks_.size() == kMaxMarks) marks_.pop_back();
+    marks_.push_back({Position::of(offered_->state), is_goal ? std::optional(began) : std::nullopt});
+  }
+
+  void start_fetching(uint32_t stream) {
+    Task& task = fetching_.try_emplace(stream, env_).first->second;
+    const std::optional<Supply::Want> want = task.is_ready() ? options_.supply.want(stream) : std::nullopt;
+    if (!want) return;
+    task.start([&bucket = options_.bucket, point = offered_, want] { return fetch(bucket, *point, *want); },
+               [this, stream, life = offered_->life](const std::optional<Supply::Delivery>& delivery) {
+                 if (delivery) options_.supply.deliver(life, stream, *delivery);
+                 if (!delivery && life.id == offered_->life.id)
+                   flaw_ = "the backup no longer has the log that the standby needs next";
+               });
+  }
+
+  void review() {
+    Supply::Progress progress = options_.supply.progress();
+    for (; !marks_.empty() && marks_.front().position.seen.index <= progress.has; marks_.pop_front()) {
+      report_.position = marks_.front().position;
+      if (marks_.front().newest_at) current_at_ = marks_.front().newest_at;
+    }
+    report_.flaw = flaw_.empty() ? std::move(progress.flaw) : flaw_;
+    if (goal_ && goal_->step.is_decided() && offered_.get() == &goal_->point && report_.flaw.empty() &&
+        progress.has >= offered_->state.index())
+      report_.promotion = goal_;
+    if (env_.now < report_at_ && report_.flaw.empty() && !report_.promotion) return;
+    report_at_ = env_.now + options_.interval;
+    report_.lag = current_at_ ? std::optional(env_.now - *current_at_) : std::nullopt;
+    report_.problem = looking_.problem().empty() ? progress.problem : looking_.problem();
+    for (const auto& [stream, task] : fetching_) {
+      if (report_.problem.empty() && stream < offered_->life.streams) report_.problem = task.problem();
+    }
+    options_.on_report(report_);
+  }
+
+  Env& env_;
+  const FollowerOptions options_;
+  Task looking_{env_};
+  Time look_at_{};
+  std::shared_ptr<const Goal> goal_;
+  std::shared_ptr<const WholePoint> offered_;
+  std::map<uint32_t, Task> fetching_;  // By stream.
+  std::deque<Mark> marks_;             // Of the points that some loop has yet to reach.
+  std::optional<Time> current_at_;
+  std::string flaw_;
+  StandbyReport report_{options_.position};
+  Time report_at_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Actor> make_follower(Env& env, const FollowerOptions& options) {
+  return std::make_unique<Follower>(env, options);
+}
+
+}  // namespace metalog::backup

@@ -1,0 +1,48 @@
+// The standby's side of a handover. docs/protocol/backup.md has the rules. All calls block.
+#pragma once
+
+#include "server/backup/continuous/restorable.h"
+#include "server/backup/standby/site.h"
+
+namespace metalog::backup {
+
+// Where a standby should get to.
+struct Goal {
+  // It is the point of a planned handover, so it has all that its cluster ever acknowledged.
+  bool is_final() const;
+
+  WholePoint point;
+  HandoverStep
+      step;  // It was read after the point was found. If it is decided, then for this site and point.
+};
+
+// `own` is empty for a host that has no data yet.
+Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Position>& own);
+
+// The point with what followed it. It fails if erased data could come back.
+Result<Restorable> with_later_history(Bucket& bucket, const WholePoint& point, bool downloads);
+
+class Handover {
+ public:
+  // One that is `forced` takes the newest point that there is, and doesn't wait for the cluster.
+  Handover(Bucket& bucket, const Site& site, const Position& own, bool is_forced)
+      : bucket_(bucket), site_(site), own_(own), is_forced_(is_forced) {}
+
+  // Tells the cluster to stop its log, unless the promotion could only fail. A repeat does no harm.
+  Status ask();
+  // After `ask`. It fixes the point for all hosts, for good. Empty while the final point is still to come.
+  Result<std::optional<Goal>> decide(uint32_t drawn_bits);
+  // The cluster goes on. It fails after the decision.
+  Status cancel();
+
+ private:
+  Result<Goal> find_promotable();
+  Status add_step(const HandoverStep& last, HandoverStep next);
+
+  Bucket& bucket_;
+  const Site& site_;
+  const Position own_;
+  const bool is_forced_;
+};
+
+}  // namespace metalog::backup

@@ -1,0 +1,225 @@
+// A standby and its promotion. The random runs are in continuous_test.cc.
+#include "backup/sim_standby.h"
+
+namespace metalog::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Standby : public testing::Test, public BucketRig {
+ protected:
+  explicit Standby(const ClusterOptions& shape = {.shards = 4, .has_backup = true}) : BucketRig(shape) {
+    add_copiers();
+    append("orders", 5);
+    CHECK(standby.catch_up());
+  }
+
+  Client& client() { return cluster.engine(0); }
+  void note(const std::string& person, wire::HoldChange hold = wire::HoldChange::kNone) {
+    ASSERT_TRUE(client().insist(append_of(person, "note", {.data = "home of " + person, .hold = hold})).ok());
+  }
+  bool await_stop(bool is_stopped = true) {
+    return standby.run_both_until([&] { return cluster.state().handover().stops_log == is_stopped; });
+  }
+  backup::Goal expect_exact_promotion(bool is_forced) {
+    const Result<backup::Goal> goal = standby.promote(is_forced);
+    EXPECT_TRUE(goal) << goal.failure().message;
+    if (goal) standby.expect_exact_log(*goal);
+    return goal ? *goal : backup::Goal();
+  }
+
+  SimStandby standby{*this, {.storage_nodes = 4, .shards = 4}};
+};
+
+TEST_F(Standby, PlannedHandoverLosesNothing) {
+  note("ann", wire::HoldChange::kHold);
+  append("orders", 30);
+  trim(SeqNum(20));
+  ASSERT_TRUE(standby.catch_up());
+  ASSERT_TRUE(standby.handover(false).ask());
+  SeqNum acknowledged = client().tail();
+  for (int id = 0;; ++id) {
+    const Answer answer = client().append("orders", text("late", id));
+    if (!answer.ok()) break;
+    acknowledged = answer.seq;
+  }
+  const backup::Goal goal = expect_exact_promotion(false);
+  EXPECT_TRUE(goal.is_final());
+  EXPECT_GE(goal.point.state.tail(), acknowledged);
+  EXPECT_EQ(goal.point.state.tail(), cluster.state().tail());
+  EXPECT_THAT(standby.flaws, IsEmpty());
+}
+
+TEST_F(Standby, OldSiteStaysStoppedAndLeavesTheBucketAlone) {
+  expect_exact_promotion(false);
+  cluster.power_cycle_all();
+  for (Host* copier : copiers) {
+    copier->crash();
+    copier->boot();
+  }
+  const uint64_t changes = bucket.changes;
+  cluster.run_for(3s);
+  for (const Answer& answer :
+       {client().append("orders", "late"), client().read("orders"), client().call(Trim{SeqNum(2)})})
+    EXPECT_EQ(answer.error, wire::ErrorCode::kUnavailable);
+  EXPECT_EQ(bucket.changes, changes);
+  EXPECT_THAT(report_of(*copiers[0]).problem, HasSubstr("has been promoted"));
+}
+
+TEST_F(Standby, CancelledHandoverLetsTheOldSiteGoOn) {
+  ASSERT_TRUE(standby.handover(false).ask());
+  ASSERT_TRUE(await_stop());
+  cluster.run_for(1s);
+  ASSERT_TRUE(standby.handover(false).cancel());
+  ASSERT_TRUE(await_stop(false));
+  for (Host* copier : copiers) copier->pause();
+  append("orders", 3);
+  // The bucket's newest point is still that of the first stop.
+  ASSERT_TRUE(standby.handover(false).ask());
+  EXPECT_FALSE(*standby.handover(false).decide(7));
+  for (Host* copier : copiers) copier->resume();
+  EXPECT_EQ(expect_exact_promotion(false).point.state.tail(), SeqNum(8));
+  EXPECT_FALSE(standby.handover(false).cancel());
+}
+
+TEST_F(Standby, ForcedPromotionKeepsTheErasuresAndFencesThatFollowedItsPoint) {
+  note("ann");
+  ASSERT_TRUE(standby.catch_up());
+  cluster.drop({.types = {storage::Pulled::kType}, .to = {copiers.begin(), copiers.end()}});
+  for (Host* host : cluster.hosts(Role::kSequencer)) host->jump_wall_clock(1h);
+  cluster.power_cycle_all();
+  append("lost", 3);
+  client().erase_and_wait({"ann", client().tail()});
+  cluster.run_for(1s);
+  for (Host* copier : copiers) copier->crash();
+  const backup::Goal goal = expect_exact_promotion(true);
+  EXPECT_FALSE(goal.is_final());
+  EXPECT_EQ(goal.point.state.tail(), SeqNum(6));
+  EXPECT_EQ(standby.cluster.state().erasures().count(), 1);
+  EXPECT_GE(standby.cluster.state().last_fence(), cluster.state().last_fence());
+}
+
+TEST_F(Standby, NoErasureCountsAsBackedUpThatAPromotedSiteMayLack) {
+  note("ann");
+  ASSERT_TRUE(standby.catch_up());
+  // They look for a handover only once, and so miss this one.
+  continuous.interval = 1h;
+  for (Host* copier : copiers) copier->crash();
+  const Host& copier = add_copier();
+  cluster.run_for(1s);
+  ASSERT_TRUE(standby.promote(true));
+  client().erase({"ann", client().tail()});
+  cluster.run_for(1s);
+  EXPECT_THAT(bucket.keys_with("/erasures/"), SizeIs(1));
+  EXPECT_EQ(report_of(copier).listed_erasures, 0);
+}
+
+TEST_F(Standby, PurgesErasedDataAndFreesTrimmedLog) {
+  note("ann", wire::HoldChange::kHold);
+  note("bob", wire::HoldChange::kHold);
+  for (ShardId shard = 0; shard < 4; ++shard) note(cluster.tag_on(shard));
+  append("orders", 300, 2000);
+  ASSERT_TRUE(standby.catch_up());
+  ASSERT_TRUE(standby.has_bytes("home of ann"));
+  const double stored_bytes = standby.stored_bytes();
+  trim(client().tail() + 1);
+  EXPECT_TRUE(standby.run_both_until([&] { return standby.stored_bytes() < stored_bytes / 2; }));
+  client().erase_and_wait({"ann", client().tail()});
+  EXPECT_TRUE(standby.run_both_until([&] { return !standby.has_bytes("home of ann"); }));
+  expect_exact_promotion(false);
+  EXPECT_THAT(standby.flaws, IsEmpty());
+}
+
+TEST_F(Standby, HostThatWasDownJoinsAtThePromotionsPoint) {
+  SimStandby::Machine& late = standby.machines.back();
+  late.follower->crash();
+  append("orders", 3);
+  ASSERT_TRUE(catch_up());
+  ASSERT_TRUE(standby.handover(true).ask());
+  const backup::Goal goal = **standby.handover(true).decide(7);
+  append("lost", 3);
+  cluster.run_for(1s);
+  ASSERT_GT(find()->name().index, goal.point.name.index);
+  standby.restart(late, Ending::kPowerLoss);
+  ASSERT_TRUE(standby.start_cluster());
+  standby.expect_exact_log(goal);
+  EXPECT_THAT(standby.flaws, IsEmpty());
+}
+
+TEST_F(Standby, GoesOnInTheNextLifeWithoutANewCopy) {
+  append("orders", 3);
+  ASSERT_TRUE(standby.catch_up());
+  bucket.objects.at(bucket.keys_with("lives/").front()) = "damaged";
+  cluster.run_for(3s);
+  append("orders", 3);
+  ASSERT_TRUE(standby.catch_up());
+  EXPECT_EQ(expect_exact_promotion(false).point.life.number, 2);
+  EXPECT_THAT(standby.flaws, IsEmpty());
+}
+
+TEST_F(Standby, CopiesAnewAfterItsDiskIsDamaged) {
+  for (ShardId shard = 0; shard < 4; ++shard) note(cluster.tag_on(shard), wire::HoldChange::kHold);
+  append("orders", 300, 2000);
+  trim(client().tail() + 1);
+  ASSERT_TRUE(standby.catch_up());
+  standby.run_for(20s);
+  SimStandby::Machine& machine = standby.machines.front();
+  machine.loops.front()->crash();
+  const auto names = machine.loops.front()->disk().list();
+  for (const std::string& name : *names) {
+    if (name.starts_with("held")) CHECK(machine.loops.front()->disk().remove(name));
+  }
+  standby.restart(machine, Ending::kCrash);
+  EXPECT_TRUE(standby.run_both_until([&] { return !standby.flaws.empty(); }));
+  EXPECT_THAT(standby.flaws, Contains(HasSubstr("damaged")));
+  append("orders", 3);
+  ASSERT_TRUE(standby.catch_up());
+  expect_exact_promotion(false);
+}
+
+class StandbyWithAShortList : public Standby {
+ protected:
+  StandbyWithAShortList() : Standby({.shards = 4, .kept_erasures = 1, .has_backup = true}) {}
+};
+
+TEST_F(StandbyWithAShortList, CatchesUpByWayOfThePointsThatListEachErasure) {
+  for (int person = 0; person < 6; ++person) note(text("person", person));
+  ASSERT_TRUE(standby.catch_up());
+  for (int person = 0; person < 6; ++person) {
+    client().erase_and_wait({text("person", person), client().tail()});
+    append("orders", 2);
+    cluster.run_for(1s);
+  }
+  ASSERT_GT(cluster.state().erasures().compacted(), 2);
+  ASSERT_TRUE(standby.catch_up());
+  EXPECT_TRUE(standby.run_both_until([&] { return !standby.has_bytes("home of person"); }));
+  EXPECT_THAT(standby.flaws, IsEmpty());
+  expect_exact_promotion(false);
+}
+
+class StandbyWithExpiry : public Standby {
+ protected:
+  StandbyWithExpiry() : Standby({.shards = 4, .retention = {.age = 6400ms}, .has_backup = true}) {}
+};
+
+TEST_F(StandbyWithExpiry, CopiesAnewOnceTheLogThatItLacksHasExpired) {
+  continuous.keep = 500ms;
+  for (Host* copier : copiers) {
+    copier->crash();
+    copier->boot();
+  }
+  note("ann", wire::HoldChange::kHold);
+  for (int round = 0; round < 40; ++round) {
+    for (ShardId shard = 0; shard < 4; ++shard) append(cluster.tag_on(shard), 5, 1000);
+    trim(client().tail());
+  }
+  ASSERT_TRUE(standby.catch_up());
+  EXPECT_THAT(standby.flaws, Contains(HasSubstr("no longer has the log")));
+  expect_exact_promotion(false);
+}
+
+}  // namespace
+}  // namespace metalog::sim
