@@ -111,8 +111,11 @@ class StorageRestore final : public Restore {
   }
 
   Time step() override {
-    if (stage_ < Stage::kSyncingLog) copy();
-    if (stage_ == Stage::kSyncingLog && log_->durable_position() >= log_->end_position() &&
+    // Bytes that are being written count twice until the log has measured its disk again.
+    const bool is_full = log_->full();
+    if (!is_full) had_room_at_ = env_.now;
+    if (stage_ < Stage::kSyncingLog && !is_full) copy();
+    if (stage_ == Stage::kSyncingLog && !is_full && log_->durable_position() >= log_->end_position() &&
         !index_->checkpoint_running()) {
       checkpoint(storage::encode_replicas(replicas_));
       stage_ = Stage::kCheckpointing;
@@ -120,7 +123,7 @@ class StorageRestore final : public Restore {
     if (stage_ == Stage::kCheckpointing && !index_->checkpoint_running()) stage_ = Stage::kAnchoring;
     // With an anchor, the loop halts under sequencers that weren't restored from this backup.
     if (stage_ == Stage::kAnchoring && anchor_.known() && !ended()) end(check_room_for_index());
-    if (log_->full())
+    if (env_.now - had_room_at_ > kLastingLack)
       end(Failure{"a storage node's disk has no room for its part of the backup"});
     const Time next = std::min(log_->poll(), index_->poll());
     if (stage_ == Stage::kAnchoring) return std::min(next, anchor_.poll(options_.state, log_->synced()));
@@ -241,6 +244,7 @@ class StorageRestore final : public Restore {
   }
 
   static constexpr Duration kLookAgain = 5ms;
+  static constexpr Duration kLastingLack = 2s;
   static constexpr size_t kErasedTagsInATurn = 4096;
 
   std::unique_ptr<Log> log_;
@@ -250,6 +254,7 @@ class StorageRestore final : public Restore {
   Job job_{env_};
   IndexEstimate estimate_{env_.cluster, options_.state};
   Stage stage_ = Stage::kCopyingErasedTags;
+  Time had_room_at_ = env_.now;
   size_t copied_erased_tags_ = 0;
   std::vector<storage::SavedReplica> replicas_;
   std::deque<ShardReader> readers_;        // One for each of them.
