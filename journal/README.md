@@ -169,6 +169,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cancels-and-claims](cancels-and-claims.md): What a cancel stops, undos, and the record that precedes each call of a step.
 - [ending-what-a-cancel-couldnt](ending-what-a-cancel-couldnt.md): First steps, `stop_steps`, failing code and undos in a loop, and why a handler's plain wait stays a limit.
 - [cost-of-a-workflow](cost-of-a-workflow.md): Where a workflow's CPU and memory go in each SDK, and why twice the rate was missed.
+- [shortcuts](shortcuts.md): How steps in a row pass the replay by, and what still bounds a function's core.
 - [workflows-that-lose-nothing](workflows-that-lose-nothing.md): The cluster's handling of late signals, erased children and failing workflows.
 - [claims-bind-the-code](claims-bind-the-code.md): A claim is the only evidence of a call.
 - [held-tasks](held-tasks.md): What may happen under an asyncio task while its cancel is put off.

@@ -1,4 +1,5 @@
 // One endpoint: its connection, the attempts on that, and how far it is trusted.
+import { ChurningMap } from "./churning-map.js";
 import type { Clock } from "./clock.js";
 import type { Dates } from "./dates.js";
 import type { Rotation } from "./dialer.js";
@@ -28,28 +29,41 @@ const PING_REQUEST = read(tailOf, undefined, { upto: 0, limit: 0 }); // Needs no
 const TRIAL_REQUEST = read(tailOf, undefined, { limit: 0 }); // Needs the quorum.
 const MOST_REST_DOUBLINGS = 5;
 
-export interface Operation {
-  request: Request<unknown>;
-  resolve: (result: unknown) => void;
-  reject: (error: unknown) => void;
+/**
+ * This and whatever else lasts for a round trip is no literal. V8 would soon make all objects of such a literal in its old
+ * generation, where each keeps young ones alive long after its own end. journal/shortcuts.md has the cost.
+ */
+export class Operation {
   /** These two are in real time, unlike the others. */
   waitUntil: number;
   began: number;
-  deadline: number;
-  sentAt: number;
   /** An append's date. While it is 0, attempts only ask for one, and can't take effect. */
   since: bigint;
   /** When it was dated. A record that it makes comes later. */
-  tailSeen: bigint;
+  tailSeen = 0n;
   /** It is in the window from its first attempt on, unless it is a blocking read. */
-  place: "outside" | "window" | "ended";
-  failures: number;
-  maybeApplied: boolean;
+  place: "outside" | "window" | "ended" = "outside";
+  failures = 0;
+  maybeApplied = false;
   lastFailure: Failure | undefined;
-  signal: AbortSignal | undefined;
   /** Of its latest attempt. */
   engine: Engine | undefined;
-  number: number;
+  number = 0;
+  sentAt: number;
+
+  constructor(
+    readonly request: Request<unknown>,
+    readonly resolve: (result: unknown) => void,
+    readonly reject: (error: unknown) => void,
+    readonly signal: AbortSignal | undefined,
+    public deadline: number,
+    { now, real }: Clock,
+  ) {
+    this.waitUntil = real + request.waitMs;
+    this.began = real;
+    this.since = request.since ?? 0n;
+    this.sentAt = now;
+  }
 }
 
 export interface Owner {
@@ -79,9 +93,8 @@ export class Engine {
   lastFailure: Failure | undefined;
   #connection: Connection | undefined;
   /** Until the connection is established these are held back, so they can't have taken effect. */
-  #operations = new Map<number, Operation>();
+  #operations = new ChurningMap<number, Operation>();
   #lastNumber = TRIAL;
-  #copyAt = 0;
   readonly #rotation: Rotation = { hasOthers: false };
   /** Since it last served a call that needs storage. */
   #failures = 0;
@@ -120,18 +133,8 @@ export class Engine {
     const connection = this.#connectionForRequest(now);
     operation.engine = this;
     operation.number = ++this.#lastNumber;
-    if (operation.number >= this.#copyAt) this.#copyOperations();
     this.#operations.set(operation.number, operation);
     if (connection.established) this.#send(connection, operation.number, operation, now);
-  }
-
-  /**
-   * V8 links each of a Map's old tables to the next. Once one has been promoted, every later operation would
-   * therefore outlive the young generation. A copy ends that chain.
-   */
-  #copyOperations(): void {
-    this.#operations = new Map(this.#operations);
-    this.#copyAt = this.#lastNumber + 256 + 4 * this.#operations.size;
   }
 
   /** Removes its attempt, if that is still here. */
@@ -152,7 +155,7 @@ export class Engine {
   /** Removes the attempts that `due` picks, with no answer. */
   withdraw(due: (operation: Operation, engine: Engine) => boolean): Operation[] {
     const withdrawn = [];
-    for (const [number, operation] of this.#operations) {
+    for (const [number, operation] of this.#operations.entries()) {
       if (!due(operation, this)) continue;
       this.#operations.delete(number);
       operation.maybeApplied ||= this.#connection?.established === true;
@@ -217,7 +220,7 @@ export class Engine {
     const { settings, clock, mark } = this.owner;
     const connection: Connection = new Connection(this.endpoint, this.#rotation, settings, clock, mark, {
       onEstablished: () => {
-        for (const [number, operation] of this.#operations)
+        for (const [number, operation] of this.#operations.entries())
           this.#send(connection, number, operation, connection.silentSince);
       },
       onMessage: (message) =>
@@ -387,9 +390,9 @@ export class Engine {
   }
 
   #failAttempts(failure: Failure): void {
-    const lost = this.#operations;
-    this.#operations = new Map();
-    for (const operation of lost.values()) this.owner.onFailedAttempt(operation, failure, this.index);
+    const lost = this.#operations.entries();
+    this.#operations = new ChurningMap();
+    for (const [, operation] of lost) this.owner.onFailedAttempt(operation, failure, this.index);
   }
 }
 

@@ -1,7 +1,10 @@
 // A follower's saved position.
-import type { Client } from "./client.js";
 import { unlessOutage } from "./paging.js";
 import type { ApiOptions, CallOptions, FollowOptions, Page, Position, Seq } from "./values.js";
+
+interface Caller {
+  api(method: string, path: string, options: ApiOptions): Promise<unknown>;
+}
 
 /** A follower that finds nothing must still save now and then, or the retention would pass its position. */
 const IDLE_SAVING_MS = 60_000;
@@ -14,7 +17,7 @@ const BRIEF_MS = 1000;
 const PAUSE_MS = 10_000;
 
 export async function positionOf(
-  client: Client,
+  client: Caller,
   parameters: ApiOptions["parameters"],
   options: CallOptions,
 ): Promise<Position> {
@@ -30,7 +33,7 @@ export async function positionOf(
 
 /** A page's end is saved when the next page is asked for, and so after its records were handled. */
 export async function* pagesFromPosition(
-  client: Client,
+  client: Caller,
   tag: string | undefined,
   options: FollowOptions,
   pagesAfter: (after: Seq) => AsyncIterable<Page>,

@@ -64,6 +64,19 @@ export interface CallDate {
   upto?: bigint;
 }
 
+/** A class, as an Operation is. */
+class Append implements Request<Appended> {
+  readonly decode = wire.appendedOf;
+  readonly waitMs = 0;
+  readonly needsQuorum = true;
+
+  constructor(
+    readonly type: number,
+    readonly body: Uint8Array,
+    readonly since: bigint | undefined,
+  ) {}
+}
+
 const out = new Writer();
 const NO_TAGS: string[] = [];
 
@@ -382,14 +395,7 @@ function finishAppend(start: number, options: BatchOptions): Request<Appended> {
   if (needsUpto) out.u64(0);
   const type = needsUpto ? wire.RELEASING_APPEND : wire.DATED_APPEND;
   const since = options.since === undefined ? undefined : BigInt(checkedWhole("since", options.since)) || 1n;
-  return {
-    type,
-    body: out.take(),
-    decode: wire.appendedOf,
-    waitMs: 0,
-    needsQuorum: true,
-    since,
-  };
+  return new Append(type, out.take(), since);
 }
 
 function optionalSeq(what: string, value: Seq | undefined): void {

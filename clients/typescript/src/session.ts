@@ -2,7 +2,7 @@
 import { Aborts } from "./aborts.js";
 import { Clock } from "./clock.js";
 import { Dates, REDATING_MS } from "./dates.js";
-import { backoff, Engine, type Operation, type Owner, unavailable } from "./engine.js";
+import { backoff, Engine, Operation, type Owner, unavailable } from "./engine.js";
 import { type Failure, MetalogError } from "./errors.js";
 import { Mark } from "./mark.js";
 import { Line, RetryBudget, Window } from "./overload.js";
@@ -73,24 +73,14 @@ export class Session implements Owner {
     if (request === ASK_DATE && this.clock.real < this.dates.freshUntil)
       return resolve(this.dates.trimmedBefore as T);
     const deadline = now + request.waitMs + timeoutMs;
-    const operation: Operation = {
+    const operation = new Operation(
       request,
-      resolve: resolve as Operation["resolve"],
+      resolve as Operation["resolve"],
       reject,
-      waitUntil: this.clock.real + request.waitMs,
-      deadline,
-      sentAt: now,
-      began: this.clock.real,
-      since: request.since ?? 0n,
-      tailSeen: 0n,
-      failures: 0,
-      maybeApplied: false,
-      place: "outside",
-      lastFailure: undefined,
       signal,
-      engine: undefined,
-      number: 0,
-    };
+      deadline,
+      this.clock,
+    );
     if (this.#pending++ === 0) this.#timer?.ref();
     this.#pendingBytes += request.body.length;
     if (deadline < this.#firstDeadline) this.ringBy(this.clock.halfwayTo((this.#firstDeadline = deadline)));

@@ -36,14 +36,16 @@ class Window:
 
     def enter(self, operation: Operation, now: float) -> None:
         self._entered_at[operation] = now
-        self._peak = max(self._peak, len(self._entered_at))
+        if len(self._entered_at) > self._peak:
+            self._peak = len(self._entered_at)
 
     def leave(self, operation: Operation) -> None:
         self._entered_at.pop(operation, None)
 
     def note_answer(self, operation: Operation, now: float) -> None:
         self._moved_at = now
-        self._overtaken_at = max(self._overtaken_at, operation.sent_at)
+        if operation.sent_at > self._overtaken_at:
+            self._overtaken_at = operation.sent_at
         if self.limit.value < self.limit.most:
             self.limit.on_answer(operation.sent_at, now)
 

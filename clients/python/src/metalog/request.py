@@ -42,6 +42,7 @@ _SHARE = Struct("<II?")
 _TRIM = Struct("<Q?")
 _WAIT_AT = _READ.size - _wire.U32.size
 _READS = (_wire.READ, _wire.FOLLOW, _wire.SCAN, _wire.LIST_HELD, _wire.FUNCTION_KEYS)
+_APPENDS = (_wire.DATED_APPEND, _wire.RELEASING_APPEND)
 _CALL_WAIT_AT = len(_wire.CALL)
 _GET, _METHOD_AT = b"\3GET", _CALL_WAIT_AT + _wire.U32.size
 # These parameters also go into records, by `encoded_name` or as JSON, and must be spelled alike.
@@ -79,7 +80,7 @@ class Request(Generic[T]):
         self.timeout = None if timeout is None else checked_seconds("timeout", timeout)
         self.wait = 0.0
         self.needs_quorum = True
-        self.needs_storage = self.is_append()  # An engine that reaches only the sequencers can't answer it.
+        self.needs_storage = kind in _APPENDS  # An engine that reaches only the sequencers can't answer it.
         self.paged = False  # It is part of a long read, so it doesn't time out while its page is arriving.
         # A trim, release or erasure touches nothing past the tail at its start, however late it comes.
         # Until the client has read that, this makes the body of it.
@@ -96,13 +97,13 @@ class Request(Generic[T]):
     def changes_log(self) -> bool:
         if self.kind == _wire.ENVELOPE:
             return not self.body.startswith(_GET, _METHOD_AT)
-        return self.kind not in _READS and not self.only_asks_date()
+        return self.kind not in _READS and self.body is not _wire.ASK_DATE
 
     def is_append(self) -> bool:
-        return self.kind in (_wire.DATED_APPEND, _wire.RELEASING_APPEND)
+        return self.kind in _APPENDS
 
     def is_dated(self) -> bool:
-        return self.is_append() or self.call_date is not None
+        return self.kind in _APPENDS or self.call_date is not None
 
     def only_asks_date(self) -> bool:
         return self.body is _wire.ASK_DATE

@@ -6,7 +6,7 @@ import type { Claim } from "./entries.js";
 import { TerminalError } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
-import type { Undo } from "./undos.js";
+import type { Undo } from "./steps.js";
 
 /** A record that precedes every use of the step's key, so that no trim can hide a repeat. */
 function beforeFirstCall({ start, claimsByStep }: History, step: string): bigint {

@@ -3,10 +3,12 @@
 import { subscribe } from "node:diagnostics_channel";
 import type { IncomingMessage, Server, ServerResponse } from "node:http";
 
+import { ChurningMap } from "../churning-map.js";
+
 export const SIGNATURE = "metalog-signature";
 
 /** The calls that this process's HTTP/1 servers have yet to answer, by signature. */
-const open = new Map<string, { server: Server; response: ServerResponse }>();
+const open = new ChurningMap<string, { server: Server; response: ServerResponse }>();
 let isWatching = false;
 
 /** A framework gives its handlers no server, but Node announces each request. */
@@ -25,6 +27,15 @@ export function watchServers(): void {
 /** Call it just before the answer. */
 export function closeIfServerHas(signature: string): void {
   const call = open.get(signature);
-  if (call && !call.server.listening && !call.response.headersSent)
-    call.response.setHeader("connection", "close");
+  if (call) closeUnlessListening(call.server, call.response);
+}
+
+/** The same, for a handler that has the request. */
+export function closeIfItsServerHas(request: IncomingMessage, response: ServerResponse): void {
+  const server = (request.socket as { server?: Server } | undefined)?.server;
+  if (server && request.httpVersionMajor === 1) closeUnlessListening(server, response);
+}
+
+function closeUnlessListening(server: Server, response: ServerResponse): void {
+  if (!server.listening && !response.headersSent) response.setHeader("connection", "close");
 }

@@ -3,7 +3,7 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 
 import type { Client } from "../client.js";
 import { type Answer, answerOf } from "./answers.js";
-import { closeIfServerHas, SIGNATURE, watchServers } from "./closing.js";
+import { closeIfItsServerHas, closeIfServerHas, SIGNATURE, watchServers } from "./closing.js";
 import { Functions, MAX_BODY_BYTES } from "./functions.js";
 import type { Workflow } from "./rounds.js";
 
@@ -46,7 +46,6 @@ export function nodeHandler(
   workflows: Record<string, Workflow>,
 ): (request: IncomingMessage, response: ServerResponse) => Promise<void> {
   const functions = new Functions(client, workflows);
-  watchServers();
   return async (request, response) => {
     try {
       const body = await bodyOf(request);
@@ -56,7 +55,7 @@ export function nodeHandler(
         : body;
       // A time limit around this handler may have answered. The cluster goes by the log anyway.
       if (response.headersSent) return;
-      closeIfServerHas(signature);
+      closeIfItsServerHas(request, response);
       response.writeHead(status, { ...headers, "content-length": Buffer.byteLength(text) });
       response.end(text);
     } catch (error) {

@@ -2,7 +2,6 @@
 //
 // A branch that goes on afterwards may be a handler, or a loop that nobody awaits. Where only its author can
 // tell which, the run fails and names the operation.
-import type { Beliefs } from "./beliefs.js";
 import { type Entry, STOP_STEPS } from "./entries.js";
 import { Abandoned, Cancelled, Undecided } from "./errors.js";
 import type { History } from "./history.js";
@@ -49,7 +48,6 @@ export class Interruption {
   /** What the branches get, once the function has ended. */
   end: Content | undefined;
   readonly #history: History;
-  readonly #beliefs: Beliefs;
   /** In an earlier round. */
   readonly #wasCancelled: boolean;
   #hasReturned = false;
@@ -57,11 +55,11 @@ export class Interruption {
   #refusedWaits = 0;
   #turnsPastStop: Set<number> | undefined;
 
-  constructor({ history, beliefs }: Recorder) {
-    this.#history = history;
-    this.#beliefs = beliefs;
+  constructor(private readonly recorder: Recorder) {
+    const history = (this.#history = recorder.history);
     // An earlier release gives the workflow a second cancel, if a trim has let one in.
-    this.#wasCancelled = !!history.start.was_cancelled && (!history.cancel || beliefs.hold("one cancel"));
+    this.#wasCancelled =
+      !!history.start.was_cancelled && (!history.cancel || recorder.beliefs.hold("one cancel"));
     this.hasGoneOn = this.#wasCancelled;
   }
 
@@ -109,7 +107,7 @@ export class Interruption {
    * may have lacked the mark.
    */
   refusesWait(id: string): boolean {
-    if (!this.isPast() || !this.#beliefs.hold("refused waits")) return false;
+    if (!this.isPast() || !this.recorder.beliefs.hold("refused waits")) return false;
     if (++this.#refusedWaits <= MAX_REFUSED_WAITS) return true;
     throw new Undecided(`a loop of ${this.#history.tag} keeps catching the error of '${id}'`);
   }

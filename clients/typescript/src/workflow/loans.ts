@@ -28,7 +28,7 @@ export class Loans {
   constructor(
     loans: LimitUse[],
     readonly call: unknown,
-    private readonly lentAt: number | bigint,
+    private readonly lentAt: number,
   ) {
     for (const { limit, steps } of loans) this.#left.set(limit, steps);
   }

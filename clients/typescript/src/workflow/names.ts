@@ -9,7 +9,7 @@ const IN_STEP = Buffer.from('"in_step":true');
 
 export class Names {
   /** With the call of the step that began it. */
-  readonly #users = new Map<string, [user: Operation, call?: object]>();
+  readonly #users = new Map<string, [user: Operation, caller?: Step, call?: number]>();
 
   constructor(
     private readonly history: History,
@@ -20,14 +20,14 @@ export class Names {
   isFree(id: string, caller: Step | undefined): boolean {
     const use = this.#users.get(id);
     if (!use) return !this.#hasAnothersRecord(id, caller);
-    const [user, call] = use;
-    return caller !== undefined && user.within === caller.id && call !== caller.call;
+    const [user, earlier, call] = use;
+    return caller !== undefined && user.within === caller.id && (earlier !== caller || call !== caller.calls);
   }
 
   /** Gives the operation of an earlier try that had this name. */
   use(operation: Operation, caller: Step | undefined): Operation | undefined {
     const earlier = this.#users.get(operation.id);
-    this.#users.set(operation.id, [operation, caller?.call]);
+    this.#users.set(operation.id, [operation, caller, caller?.calls]);
     return earlier?.[0];
   }
 

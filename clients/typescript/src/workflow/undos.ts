@@ -2,11 +2,9 @@
 import { Cancelled, recordedForm } from "./errors.js";
 import type { Backoff } from "./pauses.js";
 import { isRunning } from "./running-calls.js";
-import type { Done, Step } from "./steps.js";
+import type { Done, Step, Undo } from "./steps.js";
 import type { Timer } from "./timer.js";
 import type { Content } from "./values.js";
-
-export type Undo<T = unknown> = (key: string, done: Done<T>) => unknown;
 
 export function undoName(name: string): string {
   return `$undo ${name}`;

@@ -41,6 +41,11 @@ export class WaitCounts {
     return number;
   }
 
+  /** Whether the next step that begins alone has counts to record. */
+  areDue(): boolean {
+    return this.#sinceStep.size > 0;
+  }
+
   record(alone: Operation): void {
     if (alone instanceof Step) {
       if (this.#sinceStep.size === 0) return;

@@ -30,6 +30,8 @@ class Answer(NamedTuple):
 
     def report(self, call: int) -> "Answer":
         """Gateways rewrite errors, and make their own. So this has the status 200, and names its call."""
+        if self == _DONE:
+            return Answer(200, f'{{"call":{call:d},"outcome":"done"}}', is_report=True)
         details = {
             "error": self.text[:_MAX_ERROR_CHARACTERS].encode(errors="backslashreplace").decode(),
             "step": self.step,
@@ -56,3 +58,6 @@ class Answer(NamedTuple):
         if self.step:
             headers.append(("metalog-step", quote(self.step, safe="")))
         return headers, b"" if method == "HEAD" else body
+
+
+_DONE = Answer(200)

@@ -58,8 +58,12 @@ class Claims:
     def count_before(self, seq: int) -> int:
         return sum(it.seq < seq for it in self._all())
 
+    def are_timers(self) -> bool:
+        return bool(self._attempts) or self.has_undo
+
     def has_shared(self) -> bool:
-        shared = () if self._attempts else self._all()[_SHARED_CLAIM - 1 :]
+        if self._attempts or not (shared := self._all()[_SHARED_CLAIM - 1 :]):
+            return False
         return any(self._is_open(it) and not self._history.is_abandoned(it) for it in shared)
 
     def take(
@@ -78,7 +82,7 @@ class Claims:
             fields["loan"] = self._recorder.dispatch.number
         if is_stopping:
             fields["stopping"] = True
-        if self._attempts or self.has_undo:
+        if self.are_timers():
             fields |= timer_fields(self.timeout_ms())
         return self._put(fields)
 
@@ -160,7 +164,7 @@ class Claims:
 
     def renew(self) -> Renewals | None:
         """Call it as the function is called."""
-        own = self.own() if self._attempts and not self._recorder.dispatch else None
+        own = self.own()
         return Renewals(self._recorder, own) if own else None
 
     def last_failure(self) -> str:
@@ -191,7 +195,8 @@ class Claims:
         return not self._attempts and claim in self._all()[_SHARED_CLAIM - 1 :]
 
     def _put(self, fields: Content) -> str:
-        fields |= self._history.format_field() | self._history.report_taken()
+        fields |= self._history.format_field()
+        fields |= self._history.report_taken()
         id = f"{CALL_PREFIX}{self.step_key()[:16]}/{len(self._all()) + 1}"
         self._recorder.put_known(id, encode(fields), fields)
         return id

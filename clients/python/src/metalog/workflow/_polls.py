@@ -26,6 +26,9 @@ class Polls:
         self._last: dict[str, Wait] = {}
         self._reopened = len(self._history.reopened)
 
+    def came_last(self) -> bool:
+        return bool(self._last)
+
     def note_begun(self, operation: Operation) -> None:
         if self._last and not (isinstance(operation, Wait) and operation.timeout == 0):
             self._last.clear()

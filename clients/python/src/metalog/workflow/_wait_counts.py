@@ -35,6 +35,10 @@ class WaitCounts:
         self._made[event] = self._since_step[event] = self._since_any[event] = number
         return number
 
+    def are_due(self) -> bool:
+        """Whether the next step that begins alone has counts to record."""
+        return bool(self._since_step)
+
     def record(self, alone: Operation) -> None:
         if isinstance(alone, Step):
             if self._since_step:
