@@ -62,6 +62,8 @@ def _cost(options: argparse.Namespace) -> None:
             fresh_cluster(options.metalog, options.data, up) as cluster,
             ThreadPoolExecutor() as pool,
         ):
+            while backs_up and _status(cluster)["backup"]["catching_up"]:
+                time.sleep(0.2)
             load = pool.submit(cluster.bench, f"{options.bench} --seconds {options.seconds}")
             lags = []
             while not load.done():
@@ -72,7 +74,7 @@ def _cost(options: argparse.Namespace) -> None:
         print(
             f"{'with' if backs_up else 'without'}: {result['steps_per_s']:.0f} steps/s,",
             f"{result['server_cpu_us_per_step']:.1f} us, append p99 {result['append_ms']['p99']:.1f} ms,",
-            f"worst lag {max(lags):.1f} s",
+            f"lag each second: {' '.join(f'{lag:.1f}' for lag in lags)}" if backs_up else "",
             flush=True,
         )
     print(f"ratio {statistics.median(rates[True]) / statistics.median(rates[False]):.3f}")

@@ -51,7 +51,7 @@ std::map<std::string, std::string> sound_objects() {
                    .needed = {1, {0}}}};
     object.chunks = {{0, ChunkKind::kLog, 1, Offset(number), log_of(Offset(number - 1))}};
     if (number == 1) object.chunks.push_back({0, ChunkKind::kBase, 0, Offset(), encoded(Base())});
-    object.tags = tags_in(object.chunks, state.hasher(kCluster));
+    object.tags = tags_in(object.chunks, kCluster);
     bucket.objects[life.object_key(0, number)] = encode_object(life, object);
   }
   return bucket.objects;

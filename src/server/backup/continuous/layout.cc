@@ -1,5 +1,6 @@
 #include "server/backup/continuous/layout.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cerrno>
 #include <charconv>
 #include <iomanip>
@@ -21,8 +22,19 @@ FileFormat format_of(uint64_t life_id) {
 }
 
 template <class T>
-std::string wrapped(uint64_t life_id, const T& value) {
-  return with_checksum({format_of(life_id), encoded(value)});
+char* encode_envelope_at(char* const begin, const FileFormat& format, const T& value) {
+  char* const end =
+      encode_at(encode_at(encode_at(begin, format), static_cast<uint32_t>(encoded_size(value))), value);
+  return encode_at(end, hash64(Bytes(begin, end)));
+}
+
+// An envelope for each value. All of the log passes through here, so it is copied only once.
+template <class... Values>
+std::string wrapped(uint64_t life_id, const Values&... values) {
+  std::string out(((envelope_bytes("") + encoded_size(values)) + ...), '\0');
+  char* at = out.data();
+  ((at = encode_envelope_at(at, format_of(life_id), values)), ...);
+  return out;
 }
 
 Failure damage(const std::string& key) { return {text("the backup's ", key, " is damaged"), EBADMSG}; }
@@ -214,7 +226,8 @@ uint64_t Head::kept_bytes(size_t place) const {
          needed.log_bytes_before[place];
 }
 
-TagHashes tags_in(const std::vector<Chunk>& chunks, const TagHasher& hasher) {
+TagHashes tags_in(const std::vector<Chunk>& chunks, ClusterId cluster) {
+  const TagHasher hasher{cluster, kForgeableTagHash};
   TagHashes hashes;
   storage::Entry entry;
   const auto add_entries = [&](Bytes rest) {
@@ -234,13 +247,13 @@ TagHashes tags_in(const std::vector<Chunk>& chunks, const TagHasher& hasher) {
       });
     }
   }
-  std::ranges::sort(hashes);
+  boost::sort::pdqsort_branchless(hashes.begin(), hashes.end());
   hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
   return hashes;
 }
 
 std::string encode_object(const Life& life, const Object& object) {
-  return wrapped(life.id, object.head) + wrapped(life.id, object.tags) + wrapped(life.id, object.chunks);
+  return wrapped(life.id, object.head, object.tags, object.chunks);
 }
 
 Result<Object> read_object(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number, Upto part) {

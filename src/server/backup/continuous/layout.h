@@ -168,10 +168,13 @@ struct Base {
   std::vector<Marker> erased_tags;
 };
 
-// A hash of each home tag whose data an object has. They rise.
+// A hash of each home tag whose data an object has. They rise. It takes only the bits that are the same in
+// every version of a key, since those cost no cryptographic hash.
 using TagHashes = std::vector<uint32_t>;
-inline uint32_t short_hash(const TagKey& tag) { return static_cast<uint32_t>(tag.low); }
-TagHashes tags_in(const std::vector<Chunk>& chunks, const TagHasher& hasher);
+inline uint32_t short_hash(const TagKey& tag) {
+  return static_cast<uint32_t>(tag.slot() << 16 | tag.fingerprint());
+}
+TagHashes tags_in(const std::vector<Chunk>& chunks, ClusterId cluster);
 
 struct Object {
   Head head;

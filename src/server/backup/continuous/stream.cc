@@ -53,8 +53,7 @@ Status find_needed(Bucket& bucket, const Life& life, uint32_t stream, Head& head
 // An attempt whose outcome is unknown is repeated with the same bytes.
 struct Stream::Draft {
   // False if another copier was first.
-  Result<bool> put(Bucket& bucket, const Life& life, uint32_t stream, const TagHasher& hasher,
-                   bool is_stale) {
+  Result<bool> put(Bucket& bucket, const Life& life, uint32_t stream, bool is_stale) {
     // The key may be free because its object has expired long ago.
     if (is_stale) {
       const Result<uint64_t> newest = newest_in(bucket, life.stream_folder(stream));
@@ -64,7 +63,7 @@ struct Stream::Draft {
     if (bytes.empty()) {
       if (Status found = frees_objects ? find_needed(bucket, life, stream, object.head) : Status(); !found)
         return found.failure();
-      object.tags = tags_in(object.chunks, hasher);
+      object.tags = tags_in(object.chunks, life.cluster);
       bytes = encode_object(life, object);
       object.chunks = {};
     }
@@ -344,9 +343,9 @@ void Stream::seal() {
 void Stream::write() {
   const Time now = context_.env.now;
   task_.start(
-      [&bucket = context_.bucket, life = context_.life, stream = number_, hasher = context_.shared.hasher,
-       draft = draft_, is_stale = now >= confirmed_at_ + context_.periods.recheck] {
-        return draft->put(bucket, life, stream, hasher, is_stale);
+      [&bucket = context_.bucket, life = context_.life, stream = number_, draft = draft_,
+       is_stale = now >= confirmed_at_ + context_.periods.recheck] {
+        return draft->put(bucket, life, stream, is_stale);
       },
       [this, now](bool was_first) {
         confirmed_at_ = now;
