@@ -42,6 +42,19 @@ TEST_F(HeldLists, ALongTagIsCountedOverSeveralFetches) {
   EXPECT_THAT(most_at_once, testing::AllOf(testing::Gt(1), testing::Lt(40'000)));
 }
 
+TEST_F(HeldLists, APageHasTheTagsThatWereHeldAfterTheLastPage) {
+  for (int i = 0; i < 600; ++i)
+    append(cluster.tag_on(0, text(i, '/')), "first", {.hold = wire::HoldChange::kHold});
+  const std::string cursor = decode<wire::HeldPage>(engine(0).insist(ListHeld{}).text)->cursor;
+  const TagKey from = wire::HeldPlace::of(cursor)->tag;
+  std::string late;
+  for (int i = 0; late.empty() || cluster.key_of(late).high - from.high > UINT64_MAX / 100; ++i)
+    late = cluster.tag_on(0, text("late/", i, '/'));
+  append(late, "first", {.hold = wire::HoldChange::kHold});
+  EXPECT_THAT(decode<wire::HeldPage>(engine(0).insist(ListHeld{"", cursor}).text)->tags,
+              testing::Contains(testing::Field(&wire::HeldTag::tag, late)));
+}
+
 struct SparedTags : Story {
   SparedTags() : Story({.id_window = 20s}) {}
 
@@ -116,7 +129,8 @@ TEST_F(HeldLists, APrefixsLongTagsAreCountedExactlyToo) {
 
 class ColdHeldLists : public Story {
  protected:
-  ColdHeldLists() : Story({.shards = 1}) {}
+  // No pass takes their records out of the log.
+  ColdHeldLists() : Story({.shards = 1, .cheap_pass_bytes = 0}) {}
 };
 
 TEST_F(ColdHeldLists, PagesThatWaitForTheDiskAgainAndAgainAreExact) {
@@ -133,6 +147,64 @@ TEST_F(ColdHeldLists, PagesThatWaitForTheDiskAgainAndAgainAreExact) {
     EXPECT_TRUE(listed.emplace(held.tag, held.records).second);
   EXPECT_EQ(listed, expected);
   EXPECT_GT(cluster.primary(0).host().metric("log_disk_reads_total"), 0);
+}
+
+class NamesOfColdTags : public ColdHeldLists {
+ protected:
+  NamesOfColdTags() {
+    for (size_t i = 0; i < 600; ++i) hold(text(i % 100 == 0 ? "rare/" : "shop/", i % 3, "/", i));
+    for (const char* name : {"r", "rare", "rarer/0", "shop", "$workflow"}) hold(name);
+  }
+
+  void hold(const std::string& name) {
+    append(name, "first", {.data = std::string(5000, 'd'), .hold = wire::HoldChange::kHold});
+    names.insert(name);
+  }
+  double reads() { return cluster.primary(0).host().metric("log_disk_reads_total"); }
+  void expect_listed(const std::string& prefix) {
+    std::set<std::string> listed;
+    for (const wire::HeldTag& held : engine(0).held(prefix)) listed.insert(held.tag);
+    std::set<std::string> expected = names;
+    std::erase_if(expected, [&](const std::string& name) { return !name.starts_with(prefix); });
+    EXPECT_EQ(listed, expected) << prefix;
+  }
+  void expect_counted(const std::vector<std::string>& prefixes) {
+    const wire::Quota quota{.tenant = "shop", .stored_bytes = 1024 * kMiB, .prefixes = prefixes};
+    ASSERT_TRUE(engine(0).insist(wire::QuotaCommand{quota}).ok());
+    cluster.run_for(3s);
+    uint64_t expected = 0;
+    for (const wire::HeldTag& held : engine(0).held()) {
+      const auto begins = [&](const std::string& prefix) { return held.tag.starts_with(prefix); };
+      expected += std::ranges::any_of(prefixes, begins) ? held.bytes : 0;
+    }
+    const auto list = decode<wire::QuotaList>(engine(0).insist(wire::QuotaCommand{}).text);
+    EXPECT_EQ(list.value().quotas.at(0).held_bytes, expected) << prefixes[0];
+  }
+
+  std::set<std::string> names;
+};
+
+TEST_F(NamesOfColdTags, AreReadOnlyOnceForListsOfOtherPrefixes) {
+  expect_listed("rare/");
+  const double before = reads();
+  for (const char* prefix : {"rare/", "r", "rare/1/", "rarer/", "$workflows/"}) expect_listed(prefix);
+  EXPECT_LT(reads() - before, 100);
+  hold("rare/late");
+  for (const char* prefix : {"rare/", "s", "shop/2/"}) expect_listed(prefix);
+}
+
+TEST_F(NamesOfColdTags, AreReadOnlyOnceForTheCensusUntilAQuotaHasANewPrefix) {
+  trim(cluster.state().tail() + 1);
+  expect_counted({"shop/"});
+  const auto disk_reads = [&] { return cluster.primary(0).disk().counts().reads; };
+  const double fetches_before = cluster.primary(0).host().metric("storage_fetches_total");
+  const uint64_t before = disk_reads();
+  cluster.run_for(3s);
+  EXPECT_GT(cluster.primary(0).host().metric("storage_fetches_total"), fetches_before + 4);
+  EXPECT_LT(disk_reads() - before, 300);
+  expect_counted({"shop/1/", "rare"});
+  expect_counted({"rare"});
+  expect_counted({""});
 }
 
 // With the parameter, all keys lie in one slice, which then takes several fetches and pages.

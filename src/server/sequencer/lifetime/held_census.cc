@@ -35,9 +35,11 @@ HeldCensus::HeldCensus(Env& env, const State& state, const Progress& progress, M
       state_(state),
       progress_(progress),
       memory_(memory),
+      quotas_version_(state.quotas().version),
       fetch_{.route = {.engine = env.self, .token = env.random.next()},
              .upto = state.trims().before - 1,
              .min_through = state.tail(),
+             .follows = true,
              .lists_held = true,
              .tenant = kDispatcherTenant} {
   for (const QuotaAccount& account : state.quotas().accounts) {
@@ -75,8 +77,11 @@ void HeldCensus::on_reply(const wire::FetchReply& reply) {
   if (done() || reply.route.token != fetch_.route.token || reply.status != wire::FetchStatus::kOk ||
       reply.through < fetch_.min_through)
     return;
+  // A replica that lacks a new prefix may have left its tags out.
+  if (reply.id_seq != SeqNum() && reply.id_seq.value <= quotas_version_.value) return;
   const std::optional<wire::HeldPage> page = decode<wire::HeldPage>(reply.items);
   if (!page) return;
+  ++pages_;
   for (const wire::HeldTag& held : page->tags) add(held);
   const std::optional<TagKey> next = decode<TagKey>(page->cursor);
   next ? go_to(fetch_.shard, *next, reply.cut_at.value_or(SeqNum())) : go_to(fetch_.shard + 1);

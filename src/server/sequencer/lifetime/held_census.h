@@ -35,6 +35,7 @@ class HeldCensus {
   void on_reply(const wire::FetchReply& reply);
   bool done() const { return fetch_.shard == state_.shard_count(); }
   bool has_missed_a_shard() const { return !missed_.empty(); }
+  int64_t pages_of_a_shard() const { return pages_ / static_cast<int64_t>(state_.shard_count()); }
   SeqNum before() const { return fetch_.upto + 1; }
   // Updates the account's shares, and returns the bytes that its buckets won't have once the trimmed ones are
   // dropped. Nothing if its prefixes have changed since the walk began.
@@ -56,11 +57,13 @@ class HeldCensus {
   const State& state_;
   const Progress& progress_;
   Memory& memory_;
+  const MetaIndex quotas_version_;
   std::vector<ShardId> missed_;
   std::map<TenantId, Count> counts_;
   std::multimap<std::string, TenantId, std::less<>> tenants_;  // By prefix.
   std::set<size_t> prefix_sizes_;
   wire::Fetch fetch_;
+  int64_t pages_ = 0;
   size_t tries_ = 0;
   Time ask_at_{};
 };

@@ -1,5 +1,7 @@
 #include "server/storage/holds/holds.h"
 
+#include <numeric>
+
 namespace metalog::storage {
 namespace {
 
@@ -30,6 +32,7 @@ void Holds::add_hold(const TagKey& tag, wire::Holder holder, SeqNum seq, SeqNum 
   if (has_older) events_.add(tag, {kReminder, trimmed_before});
   events_.add(tag, {crossed.empty() ? kHold : kCrossedHold, seq, trimmed_before, forgotten_before, holder});
   events_.add_crossed(tag, seq, crossed);
+  ++holds_by_key_[slice_of(tag)];
   points_.newest_event = std::max(points_.newest_event, seq);
 }
 
@@ -148,6 +151,12 @@ Lookup Holds::tags(SeqNum before, ListedTags& list) const {
       listed.events = events.page.postings_of(events.next++);
   }
   return lookup;
+}
+
+Holds::Stamp Holds::stamp(const TagKey& from, const std::optional<TagKey>& end) const {
+  const auto last = end ? holds_by_key_.begin() + slice_of(*end) + 1 : holds_by_key_.end();
+  return {std::accumulate(holds_by_key_.begin() + slice_of(from), last, uint64_t{0}), file_->info().number,
+          file_->info().size_bytes};
 }
 
 Lookup Holds::find_command(const TagKey& tag, SeqNum from, bool& found) const {

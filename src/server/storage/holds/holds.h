@@ -87,6 +87,9 @@ class Holds {
                     std::vector<Forgetting>& crossed) const;
   // Goes to the next page of the tags that the file has, or that have an event below `before`.
   Lookup tags(SeqNum before, ListedTags& list) const;
+  // While it stays the same, those lists gain no tag in [from, end) that keeps or has kept records.
+  using Stamp = std::array<uint64_t, 3>;
+  Stamp stamp(const TagKey& from, const std::optional<TagKey>& end) const;
 
   // `maybe` is false if the tag has surely had no command at or after this trim point.
   Lookup find_command_since(const TagKey& tag, SeqNum since, bool& maybe) const;
@@ -126,6 +129,7 @@ class Holds {
     std::optional<uint64_t> awaited_loads;
   };
 
+  static size_t slice_of(const TagKey& tag) { return tag.high >> 54; }
   Lookup find_command(const TagKey& tag, SeqNum from, bool& found) const;
   Lookup fold_page(const TagKey& tag, HoldFold& fold, HoldCursor& cursor) const;
   Lookup catch_up(const TagKey& tag, BusyTag& busy) const;
@@ -142,6 +146,7 @@ class Holds {
   SeqNum commands_lost_before_;  // The index may lack the commands below this.
   std::unique_ptr<HeldFile> file_;
   HoldEvents events_;
+  std::array<uint32_t, 1024> holds_by_key_{};  // How many have been added in each slice of the keys.
   mutable HoldPage page_;
   mutable boost::unordered_flat_map<TagKey, BusyTag> busy_tags_;
   mutable size_t new_busy_tags_ = 0;  // Since those that are cheap to read again were last dropped.

@@ -156,20 +156,30 @@ Lookup TagHistory::halt_for_bare_hold() {
   return Lookup::kDamaged;
 }
 
-Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
+Lookup TagHistory::find_name(const TagKey& tag, SeqNum newest_hold, Posting& place) {
   StoredHold stored;
   Location chunk;
   Lookup lookup = holds().file().find_hold(tag, stored, chunk);
   if (lookup != Lookup::kReady) return lookup;
+  place = {.location = chunk};
   if (stored.state() == HoldState::kHeld ||
       (stored.state() == HoldState::kEnded && stored.newest == newest_hold))
-    return holds().file().read(tag, SeqNum(), chunk, name);
+    return lookup;
   lookup = find(tag, {newest_hold - 1, newest_hold, 1}, scratch_);
   if (lookup != Lookup::kReady) return lookup;
   // The hold may come from a peer's bytes, or the disk's.
   if (newest_hold < holds().copied_forward() || scratch_.empty()) return halt_for_bare_hold();
+  place = scratch_.front();
+  return lookup;
+}
+
+Lookup TagHistory::name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name) {
+  Posting place;
+  Lookup lookup = find_name(tag, newest_hold, place);
+  if (lookup != Lookup::kReady) return lookup;
+  if (place.seq == SeqNum()) return read(tag, place, name);
   Entry entry;
-  lookup = read(tag, scratch_.front(), entry);
+  lookup = read(tag, place, entry);
   name = entry.record.tag;
   return lookup;
 }

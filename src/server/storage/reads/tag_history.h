@@ -50,6 +50,8 @@ class TagHistory {
   Lookup halt_for_bare_hold();
   // The name of a tag that has a hold. It may be empty once that has ended.
   Lookup name_of(const TagKey& tag, SeqNum newest_hold, Bytes& name);
+  // What that reads: a record, or with a number of zero the tag's stored hold.
+  Lookup find_name(const TagKey& tag, SeqNum newest_hold, Posting& place);
   // Its newest record below `end`. Zero if there is none, or it was forgotten when the hold began.
   Lookup newest_below(const TagKey& tag, const Hold& hold, SeqNum end, SeqNum& seq);
 
