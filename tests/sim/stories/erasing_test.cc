@@ -281,6 +281,39 @@ TEST_F(Erasing, HeldCopiesGoUnderEveryTagAndTheIdsStayInUse) {
   EXPECT_EQ(leak(), "");
 }
 
+TEST_F(Erasing, RewritesOnlyTheHeldFilesThatHaveACopy) {
+  const Node& node = *cluster.followers(0)[0];
+  const auto written_by = [&](const std::string& erased) {
+    const double before = node.host().metric("storage_held_written_bytes_total");
+    engine(0).erase_and_wait({erased, engine(0).tail()});
+    return node.host().metric("storage_held_written_bytes_total") - before;
+  };
+  append(other_tag, "kept", {.hold = wire::HoldChange::kHold});
+  append("unheld", "only");
+  lap();
+  EXPECT_EQ(written_by("unheld"), 0);
+  append_secret();  // The file has it under a further tag, and past what the last purge has read.
+  lap();
+  EXPECT_GT(written_by(tag), 0);
+  EXPECT_EQ(leak(), "");
+}
+
+TEST_F(Erasing, TakesWhatAnEarlierBootHasLeftPastAHeldFilesEnd) {
+  append(other_tag, "kept", {.hold = wire::HoldChange::kHold});
+  append_secret();
+  append(other_tag, "released", {.hold = wire::HoldChange::kHold});
+  ASSERT_TRUE(engine(0).insist(Release{.tag = other_tag, .before = engine(0).tail()}).ok());
+  lap();
+  const Node& node = *cluster.followers(0)[0];
+  const std::vector<std::string> names = *node.disk().list();
+  const auto name = std::ranges::find_if(names, [](Bytes each) { return each.starts_with("held-"); });
+  ASSERT_NE(name, names.end());
+  const std::shared_ptr<File> file = *node.disk().open(*name, {});
+  ASSERT_TRUE(file->write(*file->size(), kSecret) && file->sync());
+  erase_and_wait();
+  EXPECT_EQ(leak(), "");
+}
+
 TEST_F(Erasing, TheWaitLastsUntilANodeThatWasDownHasPurged) {
   append_secret();
   cluster.settle();

@@ -95,27 +95,32 @@ void Purger::begin() {
 // A restored metalog gives erasures' numbers out again, so a target is named by its content.
 void Purger::start_purging() {
   std::vector<Log::Target> targets;
+  std::optional<std::vector<TagKey>> tags(std::in_place);
   for (uint64_t number = std::max(context_.purged, erasures_->compacted()) + 1; number <= goal_; ++number) {
     const Erasure& erasure = erasures_->at(number);
+    tags->push_back(erasure.tag);
     targets.push_back(
         {sweep_key(erasure.tag), hash64(encoded(erasure), targets.empty() ? 0 : targets.back().id)});
   }
   std::vector<uint64_t> keys(targets.size());
   std::ranges::transform(targets, keys.begin(), &Log::Target::key);
-  if (context_.purged < erasures_->compacted()) context_.page_store.discard_all();
+  if (context_.purged < erasures_->compacted()) {
+    context_.page_store.discard_all();
+    tags.reset();
+  }
   context_.page_store.start_sweep(std::move(keys), goal_);
   context_.log.start_sweep(
       [erasures = std::move(erasures_), hasher = context_.hasher()](
           const Batch& batch, std::string& redacted) { return Redactor(*erasures, hasher)(batch, redacted); },
       std::move(targets));
-  context_.held_disk.mark_all_stale();
+  context_.held_disk.mark_all_stale(std::move(tags));
   // A replica that was discarded for missing erasures must not be back after a restart.
   checkpoint_ = context_.checkpoints_wanted;
   stage_ = Stage::kPurging;
 }
 
-// The replicas rewrite or shift their stale files. An old one is removed after a checkpoint that doesn't name
-// it.
+// The replicas check, rewrite or shift their stale files. An old one is removed after a checkpoint that
+// doesn't name it.
 bool Purger::held_files_are_purged() {
   if (!context_.held_disk.has_stale()) return true;
   if (context_.held_disk.has_unused() && context_.checkpoints_done >= context_.checkpoints_wanted)

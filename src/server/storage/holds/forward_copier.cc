@@ -44,7 +44,7 @@ bool ForwardCopier::copy_forward_to(SeqNum before) {
   CHECK(before <= context_.state().trims().before);
   if (!holds_.any() && !pass_) holds_.skip_to(before, replica_log_.settled().length);
   if (holds_.copied_forward() >= before) return true;
-  if (pass_ || (is_tight(context_) && is_ahead_of_others())) return false;
+  if (is_occupied() || (is_tight(context_) && is_ahead_of_others())) return false;
   const bool hurried = context_.log.full() && !starved_;
   if (!hurried && !context_.due(forward_at_)) return false;
 
@@ -57,7 +57,7 @@ bool ForwardCopier::copy_forward_to(SeqNum before) {
 }
 
 void ForwardCopier::reflect(Offset length) {
-  if (holds_.points().copied_forward_length >= length || pass_ || !log_has_reached_file() ||
+  if (holds_.points().copied_forward_length >= length || is_occupied() || !log_has_reached_file() ||
       !context_.due(forward_at_))
     return;
   holds_.begin_copying_forward(holds_.copied_forward(), std::max(settled_trim_, holds_.copied_forward()));
@@ -142,6 +142,8 @@ void ForwardCopier::follow_damage() {
 }
 
 void ForwardCopier::tend_file() {
+  if (purge_check_.is_open(file())) purge_check_.poll(file());
+  if (is_occupied()) return;
   follow_purge();
   follow_damage();
   const bool unfit = file().damaged() || file().is_stale();

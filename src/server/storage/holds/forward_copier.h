@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/storage/holds/pass.h"
+#include "server/storage/holds/purge_check.h"
 #include "server/storage/replica/messages.h"
 
 namespace metalog::storage {
@@ -23,7 +24,7 @@ class ForwardCopier {
   bool copy_forward_to(SeqNum before);
   // Repeats the last pass unless the file reflects the log's entries below `length`, which are settled.
   void reflect(Offset length);
-  bool is_busy() const { return pass_ || indexes_further_ids(); }
+  bool is_busy() const { return is_occupied() || indexes_further_ids(); }
   void on_copy(const PulledCopy& copy);
   // A rewrite or a shift would make the copier begin again, so those wait for it.
   void note_copying(CopyProgress progress, bool is_done);
@@ -37,6 +38,7 @@ class ForwardCopier {
   };
 
   HeldFile& file() const { return holds_.file(); }
+  bool is_occupied() const { return pass_ || purge_check_.is_open(file()) || purge_check_.is_cutting(); }
   bool indexes_further_ids() const { return !file().has_further_ids() && !file().damaged(); }
   SeqNum next_step(SeqNum before) const;
   bool is_ahead_of_others() const;
@@ -71,6 +73,7 @@ class ForwardCopier {
   Offset counted_at_;      // The log's settled length when the last finished move began.
   // Shifts end once the file's front has got here, so that they don't chase their own copies.
   uint64_t shift_until_ = UINT64_MAX;
+  PurgeCheck purge_check_{context_};
   // While the file is stale: it has no erased data from this block on.
   std::optional<uint64_t> stale_below_;
   std::optional<uint64_t> damaged_below_;  // Likewise while it is damaged.

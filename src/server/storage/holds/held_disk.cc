@@ -190,7 +190,8 @@ void HeldDisk::start_removal(uint64_t number) {
       });
 }
 
-void HeldDisk::mark_all_stale() {
+void HeldDisk::mark_all_stale(std::optional<std::vector<TagKey>> erased_tags) {
+  erased_tags_ = std::move(erased_tags);
   stale_ = removing_;
   for (const auto& [number, file] : files_) stale_.insert(number);
 }

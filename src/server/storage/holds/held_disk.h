@@ -10,6 +10,7 @@
 
 #include "common/actor/actor.h"
 #include "common/actor/env.h"
+#include "common/wire/tag.h"
 #include "server/storage/lookup.h"
 #include "server/storage/pending_reads.h"
 
@@ -67,7 +68,9 @@ class HeldDisk {
   // Call it while no checkpoint is running, with the files that the last one names.
   void remove_unused(std::span<const uint64_t> checkpointed);
   // Every file that it has now stays stale until it has been removed, or has lost all that it had.
-  void mark_all_stale();
+  // `erased_tags` are the reason, if they are known.
+  void mark_all_stale(std::optional<std::vector<TagKey>> erased_tags);
+  const std::optional<std::vector<TagKey>>& erased_tags() const { return erased_tags_; }
   void mark_stale(uint64_t number) { stale_.insert(number); }
   void mark_fresh(uint64_t number) { stale_.erase(number); }
   bool is_stale(uint64_t number) const { return stale_.contains(number); }
@@ -112,6 +115,7 @@ class HeldDisk {
   std::set<uint64_t> orphans_;
   std::set<uint64_t> removing_;
   std::set<uint64_t> stale_;
+  std::optional<std::vector<TagKey>> erased_tags_;
   uint64_t uncopied_bytes_ = 0;
   mutable Time roomy_until_{};
   std::map<Range, Load> loads_;

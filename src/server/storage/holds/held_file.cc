@@ -137,6 +137,14 @@ void edit_copies(std::string& chunks, uint64_t position,
   }
 }
 
+void for_each_record(Bytes chunks, const std::function<void(const TagKey&, const RecordView&)>& visit) {
+  for (Chunk chunk; !chunks.empty();) {
+    CHECK(take_chunk(chunks, std::nullopt, chunk));
+    if (Entry entry; std::holds_alternative<CopyHeader>(chunk.header) && take_entry(chunk.content, entry))
+      visit(chunk.tag, entry.record);
+  }
+}
+
 HeldFile::HeldFile(Env& env, Index& index, HeldDisk& disk, ShardId shard, uint8_t generation,
                    const HeldFileInfo& info)
     : env_(env),
@@ -184,6 +192,17 @@ Lookup HeldFile::find_hold(const TagKey& tag, StoredHold& hold, Location& chunk,
 Lookup HeldFile::find_copies(const TagKey& tag, const PostingRange& range, std::vector<Posting>& found) {
   found.clear();
   return may_have(tag) ? index_.find(copies_, tag, range, found) : Lookup::kReady;
+}
+
+// Without seals, a sound chunk may be of an earlier life of the file, and unknown to the index.
+Lookup HeldFile::may_have_copies(const TagKey& tag, bool& may_have) {
+  may_have = true;
+  Lookup lookup = index_.find(copies_, kSealsKey, {.limit = 1}, scratch_);
+  if (lookup != Lookup::kReady || scratch_.empty() || position_of(scratch_.front().location) > 0)
+    return lookup;
+  lookup = index_.find(copies_, tag, {.limit = 1}, scratch_);
+  may_have = !scratch_.empty();
+  return lookup;
 }
 
 Lookup HeldFile::find_id(const TagKey& tag, uint32_t id_hash, std::vector<Posting>& found) {

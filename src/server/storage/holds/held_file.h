@@ -21,6 +21,9 @@ bool are_sound_chunks(Bytes chunks, uint64_t position);
 void edit_copies(std::string& chunks, uint64_t position,
                  const std::function<void(SeqNum, std::span<char>)>& edit);
 
+// Gives each record among such chunks, with the tag that it was copied for.
+void for_each_record(Bytes chunks, const std::function<void(const TagKey&, const RecordView&)>& visit);
+
 // As id_digest, for a copy under a further tag. It stands for the home tag too.
 uint64_t further_id_digest(ClusterId cluster, const RecordView& record);
 
@@ -45,6 +48,12 @@ class HeldFile {
   // It may have data that has since been erased.
   bool is_stale() const { return disk_.is_stale(info_->number); }
   void mark_fresh() { disk_.mark_fresh(info_->number); }
+  // Whether all that takes room below its end can be read.
+  bool can_be_checked() const { return !empty() && begin() == 0 && !damaged_ && flushed(); }
+  // For such a file. It counts the copies that are no longer needed too.
+  Lookup may_have_copies(const TagKey& tag, bool& may_have);
+  // Removes what lies past its end. Add nothing until that has an outcome.
+  HeldDisk::Outcome cut_off_rest() { return disk_.start_write(info_, std::make_shared<std::string>(), 0); }
   // It has lost all that it had when the damage was found.
   void mark_sound() { damaged_ = false; }
   void note_lost() { note(Lookup::kDamaged); }
