@@ -32,7 +32,8 @@ async function parent(context, count) {
 const systems = {
   metalog: {
     server() {
-      const order = (context, number) => fiveSteps((name, fn) => context.step(name, fn), number);
+      const options = process.env.LIMIT ? { limit: "carrier" } : undefined;
+      const order = (context, number) => fiveSteps((name, fn) => context.step(name, fn, options), number);
       const functions = { "order/": order, "order/parent": parent, "order/child/": async (_, one) => one };
       return createServer(workflow.nodeHandler(new Client(), functions));
     },
@@ -42,6 +43,32 @@ const systems = {
         await workflow.start(client, id, number);
         return workflow.result(client, id);
       };
+    },
+  },
+  /** It writes the same records with no workflow SDK, and so can't replay, or check anything. */
+  bare: {
+    server() {
+      const client = new Client();
+      async function run({ id }) {
+        const { records } = await client.read(id);
+        let ifLast = records.at(-1).seq;
+        async function write(name, fields, release) {
+          ifLast = (await client.append(id, JSON.stringify(fields), { id: name, ifLast, release })).seq;
+          return fields.value;
+        }
+        async function step(name, fn) {
+          await write(`call/${name}/1`, { step: `step/${name}`, run: "51b0a7c2e4d86f390", patches: [] });
+          return write(`step/${name}`, { value: fn(), in_step: false });
+        }
+        await write(
+          "result",
+          { value: await fiveSteps(step, JSON.parse(records[0].data).value) },
+          "workflow",
+        );
+      }
+      return createServer((request, response) => {
+        request.on("data", (call) => run(JSON.parse(call)).then(() => response.end()));
+      });
     },
   },
   restate: {

@@ -7,13 +7,14 @@ import shlex
 import sys
 from pathlib import Path
 
-from systems import HOST, ROOT
+from systems import HOST, ROOT, output
 from trial import NODE, ONE_COPY, Trial, children_of, cpu_seconds, run
 
 PROGRAMS = {
     "typescript": [NODE, Path(__file__).with_name("five_steps.js")],
     "python": [Path(sys.executable), Path(__file__).with_name("five_steps.py")],
 }
+SYSTEMS = "metalog", "restate", "limited", "bare", "threads"
 HEADER = "system   workflows/s  ms p50/p99  CPU us: servers functions   callers  functions' MB"
 
 
@@ -29,7 +30,13 @@ def start(trial: Trial, system: str, arguments: argparse.Namespace) -> tuple[str
         *("--set", f"dispatcher.concurrency={arguments.in_flight}"),
     )
     address = next(node["address"] for node in nodes if node["role"] == "engine")
-    functions = trial.serve(PROGRAMS[arguments.sdk], "metalog", arguments.processes, METALOG_ENDPOINT=address)
+    variables = {"METALOG_ENDPOINT": address}
+    if system == "limited":
+        limit = "order/", "carrier", "--concurrency", arguments.limit
+        output(trial.checkout / "build/bin/metalog", "limits", "set", *limit, "--dir", trial.folder)
+        variables["LIMIT"] = "1"
+    handler = system if system in ("bare", "threads") else "metalog"
+    functions = trial.serve(PROGRAMS[arguments.sdk], handler, arguments.processes, **variables)
     return address, [node["pid"] for node in nodes], functions
 
 
@@ -68,7 +75,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("--only", action="append", choices=["metalog", "restate"], help="may be repeated")
+    parser.add_argument("--only", action="append", choices=SYSTEMS, help="may be repeated")
+    parser.add_argument("--checkout", type=Path, default=ROOT, help="a built one to use in place of this")
+    parser.add_argument("--limit", type=int, default=10_000, help="the places of `--only limited`")
     parser.add_argument(
         "--earlier", type=Path, help="another built checkout of Metalog, which takes turns too"
     )
@@ -89,7 +98,8 @@ def main() -> None:
     has_peer = arguments.sdk == "typescript" and not arguments.children
     systems = arguments.only or ["metalog"] + ["restate"] * has_peer
     for system in (systems + ["earlier"] * bool(arguments.earlier)) * arguments.repeats:
-        with Trial(arguments.earlier.resolve() if system == "earlier" else ROOT, arguments.data) as trial:
+        checkout = arguments.earlier if system == "earlier" else arguments.checkout
+        with Trial(checkout.resolve(), arguments.data) as trial:
             print(measure(trial, system, arguments), flush=True)
 
 
