@@ -24,6 +24,21 @@ TEST_F(Dispatched, ACallTimesOutThoughAnOlderOneHasALongerTimeout) {
   EXPECT_TRUE(await_end("ship/new", 2s));
 }
 
+TEST_F(Undispatched, OneThatRestartsAtOnceNeedNotWaitForABusyOnesNextBeat) {
+  options.functions[0].concurrency = 64;
+  boot_all();
+  await_seats();
+  start_many("ship/long", 12, {.work = 1900ms});
+  for (size_t number = 1; number < 400; ++number) {
+    if (number % 45 == 0) {
+      dispatchers[number % 2].crash();
+      dispatchers[number % 2].boot();
+    }
+    start(text("ship/", number), {.work = 20ms});
+    ASSERT_TRUE(await_end(text("ship/", number), 200ms)) << number;
+  }
+}
+
 TEST_F(Family, BothEndIfOnlyTheChildsInputIsErased) {
   begin();
   start_child();

@@ -26,6 +26,7 @@ from watching import PATIENCE_S, eventually
 RELEASES = range(2, 12)
 ROLLED_BACK, REVERTED = 5, 8
 STRANDED_MS = 10_000
+AFTERMATH_MS = 1000  # Of a crash.
 
 
 class Load:
@@ -46,7 +47,9 @@ class Load:
                 waiting.append((time.monotonic() + self._wait, id))
                 while waiting[0][0] < time.monotonic():
                     calls.append(threads.submit(workflow.signal, self._client, waiting.popleft()[1], "go"))
-            calls += [threads.submit(workflow.signal, self._client, id, "go") for _, id in waiting]
+            for due, id in waiting:
+                time.sleep(max(due - time.monotonic(), 0))
+                calls.append(threads.submit(workflow.signal, self._client, id, "go"))
             for call in calls:
                 call.result()
 
@@ -99,15 +102,18 @@ class Releases(unittest.TestCase):
     def ship(self, prefix, begin_canary, end_canary):
         """Gives the workflows' IDs, once all have ended."""
         load = Load(self.shop, prefix, self.rate, 2 * self.seconds)
+        crashes = []
         with load.running():
-            time.sleep(3 * self.seconds)
+            time.sleep((6 if self.is_timed else 3) * self.seconds)
             calm_until = time.time() * 1000
             for release in RELEASES:
                 begin_canary(release)
                 time.sleep(self.seconds / 2)
                 if release % 3 == 0:
+                    crashes.append((time.time() * 1000, "a function's crash"))
                     self.shop.crash_function(release)
                 if release % 5 == 0:
+                    crashes.append((time.time() * 1000, "an engine's crash"))
                     os.kill(self.shop.cluster.nodes("engine")[release % 2]["pid"], signal.SIGKILL)
                     eventually("it is back", self.restart_engine)
                 end_canary(release)
@@ -115,24 +121,25 @@ class Releases(unittest.TestCase):
         for id in load.ids:
             workflow.result(self.client, id, timeout=PATIENCE_S)
         if self.is_timed:
-            self.check_wakes(load.ids, calm_until)
+            self.check_wakes(load.ids, calm_until, crashes)
         return load.ids
 
     def restart_engine(self):
         self.shop.cluster.run("up")
         return all(it.get("pid") for it in self.shop.cluster.nodes("engine"))
 
-    def check_wakes(self, ids, calm_until):
+    def check_wakes(self, ids, calm_until, crashes):
         wakes = []
         for id in ids:
             records = list(self.client.records(id))
             sent = next(it for it in records if it.id.startswith("signal/"))
             step = next(it for it in records if it.id.startswith("step/") and it.seq > sent.seq)
-            wakes.append((step.time - sent.time, sent.time < calm_until))
-        for is_calm in True, False:
-            times = sorted(ms for ms, calm in wakes if calm == is_calm)
+            causes = [what for at, what in crashes if at <= step.time and sent.time < at + AFTERMATH_MS]
+            phases = ["calm"] if sent.time < calm_until else ["all releases", *(causes or ["no crash"])]
+            wakes += [(step.time - sent.time, phase) for phase in phases]
+        for name in sorted({phase for _, phase in wakes}):
+            times = sorted(ms for ms, phase in wakes if phase == name)
             p50, p90, p99 = (times[len(times) * it // 100] for it in (50, 90, 99))
-            name = "calm" if is_calm else "releases"
             print(f"{name}: {len(times)} wakes, p50 {p50}, p90 {p90}, p99 {p99}, most {times[-1]} ms")
         self.assertLess(max(wakes)[0], STRANDED_MS)
 

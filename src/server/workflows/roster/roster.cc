@@ -185,8 +185,10 @@ void Roster::update_members(const Beat& beat, uint64_t seq) {
   }
   Member& member = members_[beat.name];
   owes_beat_ |= beat.name != context_.options.name && beat.functions != member.last.functions;
-  if (const uint64_t boot = std::exchange(member.boot, beat.boot); boot != 0 && boot != beat.boot)
+  if (const uint64_t boot = std::exchange(member.boot, beat.boot); boot != 0 && boot != beat.boot) {
     note_loss(member.bids);
+    owes_all_bids_ = true;  // It calls nothing until it has heard them.
+  }
   update_bids(member, beat);
   member.last = beat;
   member.heard = seq;
