@@ -28,7 +28,7 @@ The metrics by function have new names. Labels on the old ones would have change
 | cancels | A cancel ends the pause of a step that it stops. A plain step waits it out. |
 | limits | A pause gives up the place, and the next call needs a new one. |
 | undos | They get their step's backoff, since they call the same system. |
-| inner steps | The outer function is running, so the run can't suspend. They get no `backoff`, and `RetryAfter` waits like an inner sleep. |
+| inner steps | They get no `backoff`. The outer function is running, so a `RetryAfter` at first waited like an inner sleep, and each timeout added a twin that waited too. Now the run suspends just before its timeout. Suspending at once would cut off whatever else the outer function is doing. |
 | `attempts` | The last attempt has no pause. |
 | an operator's retry | It ends a pause, but the next is still twice as long. |
 | checkpoints, restarts, children | They keep the trace. A schedule has none. |

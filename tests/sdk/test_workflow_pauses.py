@@ -40,6 +40,19 @@ class Pauses(Stories):
         self.assert_ends(id)
 
     @story()
+    def test_an_inner_steps_pause_holds_its_process_for_less_than_a_timeout(self, id):
+        policy, short = {"after": HOUR, "inner": True}, {"timeout_ms": 300}
+        self.assertEqual(
+            self.begin_with(id, "patient", policy, fails=["book"], fields=short)["calls"], ["book"]
+        )
+        status = workflow.show(self.client, id)
+        self.assertEqual((status.state, status.step, self.pauses(id)), ("waiting", "book", [HOUR]))
+        self.assertGreater(status.until, self.client.latest(id).time + (HOUR - 600) * 1000)
+        workflow.retry(self.client, id)
+        self.assertEqual(self.call(id, "patient")["calls"], ["book"])
+        self.assert_ends(id)
+
+    @story()
     def test_pauses_double_up_to_the_longest_over_all_runs(self, id):
         self.begin_with(id, "patient", {"backoff": [HOUR, 100 * HOUR]}, fails=["book"])
         for _ in range(9):
