@@ -177,7 +177,8 @@ class Loans(Stories):
     def lend(self, id, input=None, steps=9):
         workflow.start(self.client, id, input)
         loans = [{"limit": "dhl", "steps": steps}]
-        return {"call": 7, "report": True, "loans": loans, "lent_at": self.client.latest(id).seq}
+        terms = {"loans": loans, "lent_at": self.client.latest(id).seq, "lent_ms": 600_000}
+        return {"call": 7, "report": True, **terms}
 
     def assert_gives(self, answer, calls, is_repaid):
         self.assertEqual((answer["calls"], "repaid" in json.loads(answer["text"])), (calls, is_repaid))
@@ -195,6 +196,12 @@ class Loans(Stories):
             self.begin_with(own := f"{id}/{name}", name)
             fields = self.lend(own) | {"admitted": self.client.latest(own).seq, "places": 1}
             self.assert_gives(self.call(own, name, fields=fields), calls, is_repaid=True)
+
+    @story()
+    def test_no_step_begins_under_it_once_its_time_is_up(self, id):
+        self.assert_gives(
+            self.call(id, "three_labels", fields=self.lend(id) | {"lent_ms": 0}), [], is_repaid=True
+        )
 
     @story()
     def test_a_failed_step_is_not_retried_under_it(self, id):

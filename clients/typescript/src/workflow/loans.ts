@@ -1,9 +1,6 @@
 // A loan is a place under a limit that a call has got before asking. docs/protocol/dispatcher.md has the rules.
 import { CALL_PREFIX, type Entry, fieldsOf, SUSPEND_PREFIX } from "./entries.js";
 
-/** The cluster counts a loan for this much longer than the call's timeout. */
-const TIME_TO_BORROW_MS = 5000;
-
 export interface LimitUse {
   limit: string;
   steps: number;
@@ -17,7 +14,7 @@ export class Loans {
   readonly #taken = new Set<string>();
   /** The `run` of each of its claims under them. */
   readonly #runs = new Set<unknown>();
-  readonly #endsAt = performance.now() + TIME_TO_BORROW_MS;
+  readonly #endsAt: number;
   #running = 0;
   #hasClaimed = false;
   /** Another copy of the call may be using them. */
@@ -29,7 +26,9 @@ export class Loans {
     loans: LimitUse[],
     readonly call: unknown,
     private readonly lentAt: number,
+    lentMs: number,
   ) {
+    this.#endsAt = performance.now() + lentMs;
     for (const { limit, steps } of loans) this.#left.set(limit, steps);
   }
 

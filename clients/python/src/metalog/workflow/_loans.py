@@ -8,21 +8,20 @@ from typing import Any
 from ._entries import CALL_PREFIX, SUSPEND_PREFIX, Entry
 from ._values import Content
 
-_SECONDS_TO_BORROW = 5  # The cluster counts a loan for this much longer than the call's timeout.
-
 
 class Loans:
     """Those of one call. A proxy may make that twice, and the first copy to claim a step has them all."""
 
-    def __init__(self, loans: list[Content], call: object, lent_at: int) -> None:
-        self.call = call
+    def __init__(self, call: Content) -> None:
+        loans = call["loans"]
+        self.call: object = call.get("call")
         self.are_lost = False  # No further claim may be made under them.
         self.left_work: list[Future[Any]] = []  # What their steps have left running in executors.
         self._left: dict[str, int] = {it["limit"]: it["steps"] for it in loans}  # So many more may be called.
         self._taken: set[str] = set()  # The limits whose place a step has.
         self._runs: set[str] = set()  # The `run` of each of its claims under them.
-        self._lent_at = lent_at
-        self._ends_at = time.monotonic() + _SECONDS_TO_BORROW
+        self._lent_at: int = call.get("lent_at", 0)
+        self._ends_at = time.monotonic() + float(call.get("lent_ms", 0)) / 1000
         self._running = 0
         self._has_claimed = False
         self._is_contested = False  # Another copy of the call may be using them.
