@@ -37,9 +37,11 @@ class Window {
   }
   Time crowded_until() const { return crowded_until_; }
 
-  // A round ends when a call that was sent in it is answered.
+  // A round ends when a call that was sent in it is answered. But an engine tells of a queue only once calls
+  // have been through it, and a quick read says nothing of the appends that follow from it.
   void on_answer(Time sent_at, Time now) {
-    if (sent_at >= round_began_ && now >= round_began_ + kShortestRound) end_round(now);
+    const Duration shortest = is_cautious() ? kShortestCautiousRound : kShortestRound;
+    if (sent_at >= round_began_ && now >= round_began_ + shortest) end_round(now);
   }
   // Calls that wait for a shard that is down bring no answers and are in nobody's way. So a full window
   // grows by this time in any case.
@@ -52,19 +54,21 @@ class Window {
   // Somewhat fewer than an engine with the default memory takes from one client.
   static constexpr size_t kUsualSize = 32'768;
   static constexpr size_t kLeastSize = 8;
-  static constexpr int kCautiousRounds = 4;
+  static constexpr int kCautiousRounds = 16;
   static constexpr Duration kLongQueue = 200ms;
   // An engine tells of a queue that lasts at least once in this time.
   static constexpr Duration kShortestRound = 20ms;
+  static constexpr Duration kShortestCautiousRound = 80ms;
   static constexpr Duration kLongestRound = 200ms;
   static constexpr Duration kRecoveryTime = 8s;
 
+  bool is_cautious() const { return quiet_rounds_ < kCautiousRounds; }
   void end_round(Time now) {
     earlier_peak_ = std::exchange(peak_, taken_);
     round_began_ = now;
-    quiet_rounds_ = std::min(quiet_rounds_, kCautiousRounds) + 1;
+    quiet_rounds_ = std::min(quiet_rounds_ + 1, kCautiousRounds);
     if (quiet_rounds_ == 0) return;
-    size_ += quiet_rounds_ > kCautiousRounds ? size_ : size_ / 8;
+    size_ += is_cautious() ? size_ / 8 : size_;
     size_ = std::min(size_, std::max(kUsualSize, 2 * earlier_peak_));
   }
 

@@ -136,6 +136,21 @@ TEST_F(BacklogTest, NorDoesItsBacklogStarveAfterItHasShrunkForAMoment) {
   EXPECT_GE(times.back(), 490ms) << "they go in order again";
 }
 
+// The appends that follow from quick reads are what fills the engine, and it tells of those much later.
+TEST(Window, QuickAnswersDoNotUndoACutBeforeTheEngineCouldTellAgain) {
+  Window window;
+  for (int i = 0; i < 1000; ++i) window.enter();
+  Time now = Time(1h);
+  window.on_crowded(300ms, now);
+  const auto answer_for = [&](Duration duration) {
+    for (const Time end = now + duration; now < end; now += 1ms) window.on_answer(now - 5ms, now);
+  };
+  answer_for(500ms);
+  EXPECT_LT(window.size(), 1000);
+  answer_for(1500ms);
+  EXPECT_GT(window.size(), 30'000);
+}
+
 TEST(RetryBudget, AllowsFewRepeatsWithoutAnswersAndMoreAsRepeatsSucceed) {
   RetryBudget budget;
   const auto take_all = [&](Duration at) {

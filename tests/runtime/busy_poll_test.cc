@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "common/base/random.h"
+#include "server/runtime/core_wait.h"
 
 namespace metalog {
 namespace {
@@ -116,6 +117,23 @@ TEST(LoadedPolling, LeavesACoreThatOthersWantUntilItIsFreeAgain) {
   LoadedPoll poll;
   EXPECT_LT(polled_waits(poll, 1ms, 2ms), kRounds / 20);
   EXPECT_GT(polled_waits(poll, 1ms, 500us), kRounds * 9 / 10);
+}
+
+TEST(CoreWait, LengthensALoadedLoopsPausesOnlyWhileItWaitsMuch) {
+  CoreWait core_wait;
+  Time now = Time(1h);
+  const auto period_after = [&](Duration overslept, Duration usual) {
+    Duration period{};
+    for (const Time end = now + 2s; now < end; now += period + overslept) {
+      period = core_wait.period(now, usual);
+      core_wait.on_overslept(overslept);
+    }
+    return period;
+  };
+  EXPECT_EQ(period_after(80us, 200us), 200us) << "waking up takes that long on a virtual machine";
+  EXPECT_EQ(period_after(1ms, 200us), 2ms);
+  EXPECT_EQ(period_after(1ms, 20us), 20us);
+  EXPECT_EQ(period_after(80us, 200us), 200us);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A storage loop's intake, and its share for background work, with turns that take as long as the test says.
 #include "server/storage/intake.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "server/storage/background.h"
@@ -32,11 +33,12 @@ class IntakeTest : public testing::Test {
   }
 
   bool turn(Duration used = 1ms, Duration length = 1ms) {
-    const bool has_more = intake.serve(
+    const Time due = intake.serve(
         [&](Address /*from*/, const Intake::Request& kept) { take(std::get<wire::Fetch>(kept)); });
+    hurries = due <= env.now;
     env.end_turn(env.now, env.now + length, used, true, kNever);
     env.now += length;
-    return has_more;
+    return due != kNever;
   }
 
   Counts& counts(TenantId tenant, Address engine = Address{1}) { return counts_[{tenant, engine}]; }
@@ -44,6 +46,7 @@ class IntakeTest : public testing::Test {
   sim::World world{1};
   Env& env = world.add_host("storage", make_address(Role::kStorage, 1)).env();
   Intake intake{env, kTurnRequests};
+  bool hurries = false;  // The last turn has asked for another at once.
 
  private:
   void take(const wire::Fetch& fetch) {
@@ -82,6 +85,44 @@ TEST_F(IntakeTest, AWaitForACoreMarksNothingOfASteadyTenant) {
   while (turn(500us, 20ms)) {
   }
   EXPECT_EQ(counts(kLoud).marked, 0);
+}
+
+TEST_F(IntakeTest, ALineMarksAllThatHasWaitedLongAndNothingElse) {
+  for (int i = 0; i < 5000; ++i, turn()) offer(kLoud, 10);
+  offer(kLoud, 4 * kTurnRequests * 50);
+  for (int i = 0; i < 30; ++i) turn();
+  EXPECT_EQ(counts(kLoud).marked, 0);
+  turn();
+  const size_t unmarked = counts(kLoud).served;
+  while (turn()) {
+  }
+  EXPECT_GT(counts(kLoud).marked, 0);
+  EXPECT_EQ(counts(kLoud).marked, counts(kLoud).served - unmarked);
+}
+
+TEST_F(IntakeTest, LongTurnsDoNotLowerASteadyTenantsRate) {
+  const auto offer_both = [&](size_t milliseconds) {
+    offer(kLoud, milliseconds * kTurnRequests / 4);
+    offer(kQuiet, milliseconds);
+  };
+  for (int i = 0; i < 10'000; ++i, turn()) offer_both(1);
+  for (int i = 0; i < 200; ++i, turn(4ms, 8ms)) offer_both(8);
+  EXPECT_EQ(counts(kLoud).served, (10'000 + 200 * 8) * kTurnRequests / 4);
+}
+
+TEST_F(IntakeTest, AFloodGetsExtraTurnsOnlyWhileTheLoopHasItsCore) {
+  for (int i = 0; i < 10'000; ++i, turn()) offer(kQuiet, 8);
+  offer(kLoud, 100 * kTurnRequests);
+  const auto served_in_short_turns = [&] {
+    const size_t before = counts(kLoud).served;
+    for (int i = 0; i < 40; ++i, turn(200us, 200us)) EXPECT_EQ(offer(kQuiet, 1), 0);
+    return counts(kLoud).served - before;
+  };
+  EXPECT_GE(served_in_short_turns(), 40 * kTurnRequests / 8);
+  EXPECT_TRUE(hurries);
+  for (int i = 0; i < 4; ++i) turn(200us, 2ms);
+  EXPECT_THAT(served_in_short_turns(), testing::AllOf(testing::Gt(0), testing::Le(6 * kTurnRequests / 8)));
+  EXPECT_FALSE(hurries);
 }
 
 TEST_F(IntakeTest, ATenantsQuietEngineIsNotMarkedForItsLoudOne) {
@@ -139,7 +180,7 @@ double share_beside(Background::Users users, size_t growth_bytes = 0) {
 TEST(Background, YieldsOnlyToUsersThatWaitAndNeverAltogether) {
   EXPECT_GT(share_beside(Background::Users::kAbsent), 1);
   EXPECT_GT(share_beside(Background::Users::kServed), 1);
-  EXPECT_NEAR(share_beside(Background::Users::kWaiting), 0.1, 0.01);
+  EXPECT_NEAR(share_beside(Background::Users::kWaiting), 0.25, 0.01);
 }
 
 TEST(Background, LetsACopyGainOnItsLog) {

@@ -34,7 +34,7 @@ std::vector<size_t> marks_of(const std::vector<Sender>& senders) {
     const TenantId tenant{senders[i].tenant};
     loop.shares.count(tenant, kRequestCost);
     const bool is_blamed = loop.shares.blames(tenant, Address{senders[i].engine}, kRequestCost);
-    if (now < began + 3s) continue;  // At first all are risers.
+    if (now < began + 200ms) continue;  // It must have seen them all.
     ++sent[i];
     marked[i] += is_blamed ? 1 : 0;
   }
@@ -75,14 +75,14 @@ TEST(TenantShares, AWaitForACoreMarksOnlyARiser) {
   for (int i = 0; i < 500; ++i, env.now += 10ms) loop.shares.count({}, kRequestCost);
   const auto marks_after_turns = [&](Duration used) {
     for (int i = 0; i < 3; ++i, env.now += 30ms) env.end_turn(env.now, env.now + 30ms, used, true, kNever);
-    return loop.shares.marks({}, Address{1}, kRequestCost);
+    return loop.shares.marks({}, Address{1}, kRequestCost, env.tuning.tolerable_queue);
   };
   EXPECT_FALSE(marks_after_turns(2ms));
   EXPECT_TRUE(marks_after_turns(20ms));
   EXPECT_FALSE(marks_after_turns(2ms));
   loop.shares.count(TenantId{1}, 100 * kRequestCost);
   env.now += 50ms;
-  EXPECT_TRUE(loop.shares.marks(TenantId{1}, Address{1}, kRequestCost));
+  EXPECT_TRUE(loop.shares.marks(TenantId{1}, Address{1}, kRequestCost, env.tuning.tolerable_queue));
 }
 
 class Weights : public testing::Test, protected Loop {
@@ -135,6 +135,15 @@ TEST_F(Weights, ASmallTenantIsNotBlamedBesideOneThatHasGrownSlowly) {
     shares.count(TenantId{1}, std::min<size_t>(step / 100, 80) * kRequestCost);
   EXPECT_TRUE(shares.is_heavy(TenantId{1}));
   EXPECT_FALSE(shares.is_heavy(kSteady));
+}
+
+// After a restart the largest has a backlog, and would otherwise be held back like a flood.
+TEST_F(Weights, NobodyIsARiserOnANewLoop) {
+  run(100ms, 70, 1, 30);
+  for (size_t requests = 70; requests < 140; ++requests) {
+    run(50ms, requests, 1, 30);
+    EXPECT_FALSE(shares.is_riser(kSteady) || shares.is_riser(TenantId{1}));
+  }
 }
 
 TEST_F(Weights, ATenantThatWasMarkedFromItsStartBecomesSteadyAllTheSame) {

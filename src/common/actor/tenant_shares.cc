@@ -80,9 +80,8 @@ void TenantShares::review() {
   review_at_ = env_.now + kPeriod;
 }
 
-// A second of no work is added to the past, so on a new loop every tenant begins as a riser.
 bool TenantShares::is_above_its_rate(const Share& share) const {
-  return share.work.lately > kTimesTheUsual * share.work.all / (periods_ + kPeriodsLately);
+  return share.work.lately > kTimesTheUsual * share.work.all / periods_;
 }
 
 // When a loop takes a shard over, all tenants' rates rise, and when a flood ends, all the others' parts do.
@@ -93,8 +92,7 @@ void TenantShares::weigh(const Work& sum) {
   for (auto& [tenant, share] : shares_) {
     const double part = share.work.lately / sum.lately;
     const double all = sum.all + (share.is_active ? 0 : share.work.all);
-    const double usual_part = share.work.all / (all + kPeriodsLately * sum.lately);
-    share.is_riser = part > kTimesTheUsual * usual_part && is_above_its_rate(share);
+    share.is_riser = part > kTimesTheUsual * share.work.all / all && is_above_its_rate(share);
     share.weight =
         std::max(share.work.all - kCostOfAMark * share.marked, 0.0) / (all + kPeriodsToEarn * sum.lately);
     claimants_ +=
@@ -103,7 +101,8 @@ void TenantShares::weigh(const Work& sum) {
   const double least = kClaimantsPart / static_cast<double>(std::max<size_t>(claimants_, 1));
   // Without some slack, a small tenant would be as heavy as one that has slowly filled the loop.
   for (auto& [tenant, share] : shares_) {
-    const double slack = share.is_riser ? 0 : std::min(share.weight, kClaimantsPart);
+    const double slack =
+        share.is_riser || periods_ < kPeriodsToEarn ? 0 : std::min(share.weight, kClaimantsPart);
     share.weight = std::max(share.weight + slack, least);
   }
 }

@@ -12,6 +12,9 @@
 
 namespace metalog {
 
+// Where each tenant has a line, its wait delays nobody else, and may be so much longer.
+inline constexpr int kTimesInItsOwnLine = 3;
+
 class TenantShares {
  public:
   explicit TenantShares(const Env& env) : env_(env) {}
@@ -23,15 +26,16 @@ class TenantShares {
     latest_->new_work += cost;
   }
   // Counts a request that has just come, and says whether the loop is behind by its fault.
-  bool marks(TenantId tenant, Address sender, size_t cost) {
+  bool marks(TenantId tenant, Address sender, size_t cost, Duration tolerable) {
     count(tenant, cost);
-    return env_.is_congested() && is_too_long(tenant, env_.queue_delay.get(), env_.own_delay.get()) &&
+    return env_.is_congested() &&
+           is_too_long(tenant, env_.queue_delay.get(), env_.own_delay.get(), tolerable) &&
            blames(tenant, sender, cost);
   }
   // Whether the tenant should slow down for a wait, of which the loop's own clock has seen `worked`. The rest
   // was a wait for a core. A steady tenant hasn't caused that, and smaller batches would only prolong it.
-  bool is_too_long(TenantId tenant, Duration wait, Duration worked) const {
-    return worked > env_.tuning.tolerable_queue || (wait > env_.tuning.tolerable_queue && is_riser(tenant));
+  bool is_too_long(TenantId tenant, Duration wait, Duration worked, Duration tolerable) const {
+    return worked > tolerable || (wait > env_.tuning.tolerable_queue && is_riser(tenant));
   }
   // For a request that meets congestion: whether its tenant is heavy, and it is from one of the tenant's
   // busiest senders.

@@ -110,7 +110,8 @@ class Clients {
     latest_request_at_ = env_.now;
     ++latest_account_->arrivals;
     if (latest_account_->tenant->meter != nullptr && !is_within_rate(caller, request_bytes)) return false;
-    if (env_.shares->marks(caller.tenant, caller.client, kRequestCost + request_bytes))
+    if (env_.shares->marks(caller.tenant, caller.client, kRequestCost + request_bytes,
+                           kTimesInItsOwnLine * env_.tuning.tolerable_client_queue))
       note_queued(caller.client, env_.queue_delay.get());
     return (!stopping_ && reserve(caller, request_bytes + kRequestOverheadBytes)) || turn_away(caller);
   }

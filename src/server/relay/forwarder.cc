@@ -20,7 +20,8 @@ void Forwarder::put_off(const Request& repeat) {
 template <class Request>
 void Forwarder::pass_request(Request request) {
   wire::Route& route = request.route;
-  route.congested = env_.shares->marks(request.tenant, route.engine, kRequestCost);
+  route.congested =
+      env_.shares->marks(request.tenant, route.engine, kRequestCost, env_.tuning.tolerable_queue);
   if (!large_.admit(route.replica, request)) return put_off(request);
   ++passed_;
   env_.trace.request("relay out", route.engine, route.token, env_.now);

@@ -5,6 +5,10 @@ namespace {
 
 // Long turns are cheaper, and a lone tenant's delay nobody else.
 constexpr double kTurnsOfALoneTenant = 4;
+constexpr Duration kUsualTurn = 2ms;
+// Once the loop has waited so long for its core, its host counts as full for a while.
+constexpr Duration kWaitForACore = 1ms;
+constexpr Duration kFullFor = 20ms;
 // A turn has a cost of its own, so the lines together get this part of one, however light their tenants are.
 constexpr double kLeastPartOfTheLines = 0.125;
 // A steady tenant may save its parts for so many turns.
@@ -23,16 +27,26 @@ wire::Route& route_of(Intake::Request& request) {
 
 }  // namespace
 
+// Other work and waits for a core make turns long, and must not lower a steady tenant's rate. And a riser
+// must not keep the loop running on a full host, where the steady tenants' calls need the core elsewhere.
+double Intake::turns_for(const Line& line) const {
+  const double by_time = (env_.now - served_at_) / (1.0 * kUsualTurn);
+  if (is_held_back(line)) return std::min(by_time, 1.0);
+  return line.is_riser ? 1 : std::clamp(by_time, 1.0, kTurnsOfALoneTenant);
+}
+
 Intake::Line& Intake::turn_to(TenantId tenant) {
   Line& line = *(latest_ = &lines_[tenant]);
   if (line.turn == turn_) return line;
   const TenantShares& shares = *env_.shares;
-  const double turns = shares.has_several_tenants() ? shares.weight(tenant) : kTurnsOfALoneTenant;
+  line.is_riser = shares.is_riser(tenant);
+  const double turns =
+      shares.has_several_tenants() ? shares.weight(tenant) * turns_for(line) : kTurnsOfALoneTenant;
   line.tenant = tenant;
   line.part = 1 + static_cast<int64_t>(turns * static_cast<double>(turn_cost_));
   const auto passed =
       static_cast<int64_t>(std::min(turn_ - std::exchange(line.turn, turn_), kIdleTurnsToForget));
-  const bool may_save = shares.has_several_tenants() && !shares.is_riser(tenant);
+  const bool may_save = shares.has_several_tenants() && !line.is_riser;
   line.allowance = std::min(line.allowance + passed * line.part, line.part * (may_save ? kTurnsOfABurst : 1));
   return line;
 }
@@ -60,7 +74,8 @@ void Intake::serve_next(Line& line, const std::function<void(Address, const Requ
     Waiting& next = queue.front();
     line.waiting_cost -= next.cost;
     if (line.allowance > 0) line.allowance -= static_cast<int64_t>(next.cost);
-    if (env_.shares->is_too_long(line.tenant, env_.now - next.since, env_.worked - next.worked)) {
+    if (env_.shares->is_too_long(line.tenant, env_.now - next.since, env_.worked - next.worked,
+                                 kTimesInItsOwnLine * env_.tuning.tolerable_queue)) {
       if (!std::exchange(route_of(next.request).congested, true))
         env_.shares->note_marked(line.tenant, next.cost);
     }
@@ -69,10 +84,12 @@ void Intake::serve_next(Line& line, const std::function<void(Address, const Requ
   });
 }
 
-bool Intake::serve(const std::function<void(Address, const Request&)>& take) {
+Time Intake::serve(const std::function<void(Address, const Request&)>& take) {
   double parts = 0;
   for (const Line* line : queued_) parts += static_cast<double>(turn_to(line->tenant).part);
-  const double lacking = std::max(kLeastPartOfTheLines * static_cast<double>(turn_cost_) - parts, 0.0);
+  const auto may_hurry = [&](const Line* line) { return !is_held_back(*line); };
+  const double least = std::ranges::any_of(queued_, may_hurry) ? kLeastPartOfTheLines : 0;
+  const double lacking = std::max(least * static_cast<double>(turn_cost_) - parts, 0.0);
   std::erase_if(queued_, [&](Line* line) {
     line->allowance += static_cast<int64_t>(lacking * static_cast<double>(line->part) / parts);
     while (line->waiting_cost > (line->allowance > 0 ? 0 : kMostWaitingCost)) serve_next(*line, take);
@@ -81,7 +98,10 @@ bool Intake::serve(const std::function<void(Address, const Request&)>& take) {
   latest_ = nullptr;
   if (++turn_ % kIdleTurnsToForget == 0)
     std::erase_if(lines_, [&](const auto& item) { return item.second.turn + kIdleTurnsToForget < turn_; });
-  return !queued_.empty();
+  served_at_ = env_.now;
+  if (env_.queue_delay.get() > env_.own_delay.get() + kWaitForACore) full_until_ = env_.now + kFullFor;
+  if (queued_.empty()) return kNever;
+  return std::ranges::any_of(queued_, may_hurry) ? env_.now : env_.now + kUsualTurn;
 }
 
 }  // namespace metalog::storage

@@ -27,7 +27,8 @@ class Intake {
   bool defers(Address from, auto& request) {
     if (request.tenant == kDispatcherTenant) return false;
     const size_t cost = cost_of(request);
-    if (env_.shares->marks(request.tenant, request.route.engine, cost)) request.route.congested = true;
+    if (env_.shares->marks(request.tenant, request.route.engine, cost, env_.tuning.tolerable_queue))
+      request.route.congested = true;
     Line& line = line_of(request.tenant);
     if (line.allowance <= 0 || line.waiting_cost > 0) return keep(line, from, request, cost), true;
     line.allowance -= static_cast<int64_t>(cost);
@@ -36,8 +37,8 @@ class Intake {
   // For work that a request has turned out to cause, such as links, reads of the disk or a large answer. The
   // tenant's next requests pay for it.
   void charge(TenantId tenant, size_t cost);
-  // Call it once in each turn, after the arrivals. True if it needs another turn at once.
-  bool serve(const std::function<void(Address, const Request&)>& take);
+  // Call it once in each turn, after the arrivals. Returns when it needs the next.
+  Time serve(const std::function<void(Address, const Request&)>& take);
   uint64_t deferred() const { return deferred_; }
 
  private:
@@ -51,6 +52,7 @@ class Intake {
   };
   struct Line {
     TenantId tenant{};
+    bool is_riser = false;
     int64_t allowance = 0;
     int64_t part = 0;   // What each turn adds to that,
     uint64_t turn = 0;  // and the last turn that has.
@@ -62,6 +64,8 @@ class Intake {
   static size_t cost_of(const wire::ShardAppend& append) { return 2 * kRequestCost + append.records.size(); }
 
   Line& line_of(TenantId tenant) { return latest_ && latest_->tenant == tenant ? *latest_ : turn_to(tenant); }
+  bool is_held_back(const Line& line) const { return line.is_riser && env_.now < full_until_; }
+  double turns_for(const Line& line) const;
   [[gnu::noinline]] Line& turn_to(TenantId tenant);
   [[gnu::noinline]] void keep(Line& line, Address from, const Request& request, size_t cost);
   void serve_next(Line& line, const std::function<void(Address, const Request&)>& take);
@@ -72,6 +76,8 @@ class Intake {
   std::vector<Line*> queued_;  // Those in which requests wait.
   Line* latest_ = nullptr;     // In this turn.
   uint64_t turn_ = 1;
+  Time served_at_;  // In the last turn.
+  Time full_until_;
   uint64_t deferred_ = 0;
 };
 

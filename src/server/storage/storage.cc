@@ -591,11 +591,11 @@ class Storage final : public Actor, private Feed::Listener {
       receive(env_.self, message);
     }
     from_self_.clear();
-    const bool has_more = intake_.serve([this](Address from, const Intake::Request& deferred) {
+    const Time lines_due = intake_.serve([this](Address from, const Intake::Request& deferred) {
       std::visit([&](const auto& request) { on_request(from, request); }, deferred);
     });
-    if (has_more) context_.wake_at(env_.now);
-    context_.background.begin_turn(env_.now, users(has_more || context_.disk_line.size() > 0));
+    context_.wake_at(lines_due);
+    context_.background.begin_turn(env_.now, users(lines_due != kNever || context_.disk_line.size() > 0));
     if (report_at_ <= env_.now) scheduler_.wake_all();
     context_.pull_window.poll(log_->durable_position(), env_.now);
     scheduler_.begin_turn();

@@ -179,8 +179,7 @@ TEST_F(Requests, AnswersThatAwaitAFenceCountAgainstTheMemory) {
 TEST_F(Requests, WhileStorageIsSlowAFloodWaitsAndOthersGoAhead) {
   Host& host = engine(0).host();
   engine(0).latest(tag);
-  for (Host* loop : cluster.hosts(Role::kStorage))
-    loop->options.min_turn_delay = loop->options.max_turn_delay = 30ms;
+  for (Host* loop : cluster.hosts(Role::kStorage)) loop->options.cost_by_type[wire::Fetch::kType] = 500us;
   for (int i = 0; i < 300 && host.metric("engine_backlog") < 1000; ++i) {
     for (int j = 0; j < 20; ++j) send(wire::Read{.limit = 1, .tag = Bytes(text(i, "/", j))});
     cluster.run_for(1ms);

@@ -11,7 +11,13 @@ constexpr Duration kAnswersLife = 1s;
 
 bool Readings::require(ShardId shard, const std::vector<Address>& staying) {
   const auto has_read = [&](Address replica) { return reading_of(shard, replica) == wire::Reading::kDone; };
-  if (std::ranges::any_of(staying, has_read)) return true;
+  if (std::ranges::any_of(staying, has_read)) {
+    // One that is removed and added again has another copy.
+    for (const Address replica : tip_.shard(shard).replicas) {
+      if (std::ranges::count(staying, replica) == 0) heard_.erase({shard, replica});
+    }
+    return true;
+  }
   // The newest copy shares the fewest blocks with other shards, so the others are spared while it is read.
   for (const Address replica : boost::adaptors::reverse(staying)) {
     ask(shard, replica);
@@ -21,7 +27,8 @@ bool Readings::require(ShardId shard, const std::vector<Address>& staying) {
 }
 
 void Readings::on_answer(const wire::TellReading& answer) {
-  if (answer.shard < tip_.shard_count() && tip_.shard(answer.shard).has_replica(answer.reader))
+  if (answer.shard < tip_.shard_count() && tip_.shard(answer.shard).has_replica(answer.reader) &&
+      answer.check == check_of(answer.shard))
     heard_[{answer.shard, answer.reader}] = {answer, clock_.now()};
 }
 
@@ -35,8 +42,9 @@ wire::Reading Readings::reading_of(ShardId shard, Address replica) const {
   const auto found = heard_.find({shard, replica});
   if (found == heard_.end()) return wire::Reading::kStuck;
   const auto& [answer, at] = found->second;
-  const bool counts = answer.check == check_of(shard) && answer.boot == tip_.boot_of(replica) &&
-                      clock_.now() - at < kAnswersLife;
+  // Replicas that go within a moment of each other need only one reading, as if they went at once.
+  const bool is_current = answer.check == check_of(shard) || answer.reading == wire::Reading::kDone;
+  const bool counts = is_current && answer.boot == tip_.boot_of(replica) && clock_.now() - at < kAnswersLife;
   return counts ? answer.reading : wire::Reading::kStuck;
 }
 
