@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kPing = 1;
 constexpr uint64_t kTrial = 2;
 constexpr Duration kFirstRest = 20ms;
+constexpr Duration kLongestBackoff = 500ms;
+constexpr int kLatestReturn = 20;  // In silence limits.
 constexpr unsigned kMostRestDoublings = 5;
 // Less than this crosses any usable link well within the silence limit.
 constexpr size_t kQuickBytes = 4 * kKiB;
@@ -42,7 +44,8 @@ Error error_of(const wire::Error& error) {
 }
 
 Duration backoff(Random& random, Duration first, uint32_t failures) {
-  const Duration longest = std::min<Duration>(first * (int64_t{1} << std::min(failures, 16U)), 500ms);
+  const Duration longest =
+      std::min<Duration>(first * (int64_t{1} << std::min(failures, 16U)), kLongestBackoff);
   return random.between(longest / 4, longest);
 }
 
@@ -92,13 +95,15 @@ void Engines::close() {
 // It dials one at a time, or after a restart of all engines every client would shake hands with each.
 size_t Engines::choose_past_suspects(size_t first, Time now) {
   std::optional<size_t> fallback;
-  bool is_dialing = std::ranges::any_of(engines_, &Engine::is_dialing);
+  bool is_dialing = std::ranges::any_of(engines_, &Engine::is_joining);
+  const bool has_another = std::ranges::any_of(engines_, &Engine::is_promising);
   for (size_t step = 0; step < engines_.size(); ++step) {
     const size_t index = (first + step) % engines_.size();
     const Engine& engine = engines_[index];
     if (!engine.suspect) return index;
-    if (engine.has_rested(now) && (engine.connection || !is_dialing)) start_trial(index, now);
-    is_dialing |= engine.is_dialing();
+    const bool may_dial = !is_dialing && (now >= engine.returns_at || !has_another);
+    if (engine.has_rested(now) && (engine.connection || may_dial)) start_trial(index, now);
+    is_dialing |= engine.is_joining();
     if (engine.connection && (!fallback || (engine.welcomed && !engines_[*fallback].welcomed)))
       fallback = index;
   }
@@ -199,6 +204,7 @@ void Engines::suspect(Engine& engine, Duration wasted) {
 void Engines::end_trial(size_t index, const Message& answer) {
   Engine& engine = engines_[index];
   engine.on_trial = false;
+  engine.has_had_trial = true;
   // A token that may not read gets a final error, and could not tell a good engine by anything else.
   const auto error = answer.as<wire::Error>();
   const bool has_others = engine.rotation->has_others && retry_;
@@ -312,13 +318,24 @@ void Engines::drop(size_t index, const Error& error) {
   Engine& engine = engines_[index];
   if (!engine.connection) return;
   // So the dials go through the list without a pause.
-  if (engine.is_dialing() && index + 1 < size() && engines_[index + 1].has_rested(clock_.read()))
+  const bool was_dialing = engine.is_dialing();
+  if (was_dialing && index + 1 < size() && engines_[index + 1].has_rested(clock_.read()))
     start_trial(index + 1, clock_.last_read());
+  // It may be busy with a crowd's handshakes, so those who find another engine come back one by one.
+  const bool was_slow = was_dialing && engine.pinged_at != kNever;
   engine.connection->close();
   engine = {.endpoint = std::move(engine.endpoint),
             .rotation = std::move(engine.rotation),
             .failures = engine.failures};
+  if (was_slow)
+    engine.returns_at = clock_.read() + random_.between(silence_limit_, kLatestReturn * silence_limit_);
   suspect(engine);
+  // The next round must begin with the nearest too. Otherwise, when all return together, most clients would
+  // shake hands with one that they then leave.
+  const Engine* nearer = was_dialing && index > 0 ? &engines_[index - 1] : nullptr;
+  if (nearer != nullptr && nearer->suspect && !nearer->connection &&
+      nearer->rest_until <= clock_.last_read() + kLongestBackoff)
+    engine.rest_until = std::max(nearer->rest_until, clock_.last_read() + kFirstRest / 4);
   last_failure_ = error;
   last_failure_.outcome = Outcome::kNotApplied;
   owner_.on_lost(index, error);

@@ -96,6 +96,9 @@ class Engines final : public Connection::Listener {
   struct Engine {
     bool is_awaited() const { return connection && (answers_owed > 0 || !welcomed); }
     bool is_dialing() const { return connection && !welcomed && !connection->is_looking_up(); }
+    // Until its first trial has ended.
+    bool is_joining() const { return is_dialing() || (welcomed && on_trial && !has_had_trial); }
+    bool is_promising() const { return !suspect || on_trial; }
     bool has_rested(Time now) const { return suspect && !on_trial && now >= rest_until; }
 
     Endpoint endpoint;
@@ -114,10 +117,12 @@ class Engines final : public Connection::Listener {
     Time crowded_at;
     bool suspect = false;
     bool on_trial = false;
+    bool has_had_trial = false;  // On this connection.
     // One that reaches no storage would pass every trial, and its name would stay with it.
     bool fails_trial = false;
     uint32_t failures = 0;  // Since it last served a call that needs storage.
     Time rest_until;
+    Time returns_at;  // While another serves, it isn't dialed before this.
   };
 
   void on_activity(size_t label) override;

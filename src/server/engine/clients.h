@@ -111,7 +111,8 @@ class Clients {
     ++latest_account_->arrivals;
     if (latest_account_->tenant->meter != nullptr && !is_within_rate(caller, request_bytes)) return false;
     if (env_.shares->marks(caller.tenant, caller.client, kRequestCost + request_bytes,
-                           kTimesInItsOwnLine * env_.tuning.tolerable_client_queue))
+                           kTimesInItsOwnLine * env_.tuning.tolerable_client_queue) &&
+        latest_account_->bytes[0] >= kLeastBytesToSlowDown)
       note_queued(caller.client, env_.queue_delay.get());
     return (!stopping_ && reserve(caller, request_bytes + kRequestOverheadBytes)) || turn_away(caller);
   }
@@ -223,6 +224,8 @@ class Clients {
   void refuse_put_off();
   [[gnu::noinline]] void tell_trim_point(const Caller& caller);
   static constexpr size_t kRequestOverheadBytes = 768;  // A slot, with its small buffers.
+  // No client's window gets smaller, and in a crowd the notices would be half of what an engine sends.
+  static constexpr size_t kLeastBytesToSlowDown = 8 * kRequestOverheadBytes;
   // A page this small is cheaper to send than to think about.
   static constexpr size_t kTinyPageBytes = 2 * kKiB;
 

@@ -1,0 +1,75 @@
+# A full host
+
+## The problem
+With [one scheduler](one-scheduler.md), the drill's flood still cost 6.3 late seconds, and its shrink 4.6 before it was cut short. Nearly all late steps were the largest tenant's.
+
+Each of the drill's hosts has three cores for a storage loop, an engine, a sequencer and three generators. All of them spend spare time on smaller batches, so the host is full at any load. This is calm, at 60% of the peak, on a quiet 32-core machine with data in memory (measured).
+
+| thread | runs | waits for a core | sleeps |
+| --- | --- | --- | --- |
+| a storage loop, with about 2,900 turns a second | 52 to 57% | 30 to 35% | about 13% |
+| an engine | 67 to 69% | 29% | about 3% |
+| the largest tenant's generator | 54 to 64% | 33 to 40% | about 5% |
+
+Any further work then comes out of the thread that has the least to spare, which is that generator. The traces showed four ways in which the servers made that worse.
+
+| trace | cause |
+| --- | --- |
+| In late seconds a call spent 15 to 35 ms in the engine, and that generator got 20 to 40% of a core. | The loops took all the time that they could get. |
+| An engine sent 500 to 1,500 "crowded" notices a second to a tenant whose load hadn't changed. | A generator that has waited for its core sends a burst. Two turns of 5 ms were enough for marks. |
+| That tenant had 70% of an engine's work and a weight of an eighth, for minutes. | Marks cost weight, and a tenant without weight is marked sooner. It had begun on a new loop, where all were risers. |
+| Job threads took 63% of a core for seconds in a move, half of it to read the log. | Before each removal a replica reads its whole copy, at full speed, and a shard has up to three removals. |
+
+## The design
+| rule | replaces |
+| --- | --- |
+| A loaded loop that waits for its core for over a sixth of the time lengthens its pauses, to 2 ms at most. Sequencers don't. | nothing |
+| While the loop waits for its core, a riser gets its part for each 2 ms, and no extra turns. A steady tenant's part grows with a turn that takes longer than that. | parts by the turn alone |
+| Where a tenant has a line of its own, it may wait three times as long before it is marked. That is storage's intake, and an engine's sockets. | one limit for all waits |
+| A riser is judged only against what the loop has seen, so a new loop has none. | the second of no work in a new loop's past |
+| Background work keeps a quarter of the loop's time, and includes the readings before removals. One reading serves the removals of the next second. | a tenth, and unpaced readings |
+
+None of this has a format, or changes anything but when a request is served. So trims, holds, erasures, restores, upgrades, quotas and late attempts meet it as they meet [the scheduler](one-scheduler.md#how-it-meets-the-rest).
+Sharing a reading is as safe as removing those replicas in one step, since the reader must stay through all of them.
+
+## What was tried
+Each column is one drill without its restarts, on that machine, at one rate (measured). All have the longer lines, the growing parts, the paced readings, and a first form of the rule for risers. That gave them a share of the loop's time, which shrank while the loop's queue was over 4 ms.
+
+| late seconds (and seconds) | job threads at niceness 5, and time slices of 0.5 ms for loops | a limit of 2 ms for risers, and a quarter for copies | fixed pauses of 1.5 to 2 ms |
+| --- | --- | --- | --- |
+| grow | 0 (11) | 0 (10) | 0 (10) |
+| flood | 0.47 | 0.15 | 0.03 |
+| lose a third, and get it back | 0.04 | 0.02 | 0.04 |
+| shrink | 0.55 (over 93) | 0.05 (62) | 0 (over 96) |
+| the flood's own steps a second | 127,000 | 110,000 | 95,000 |
+
+With the pauses a storage loop took 550 turns a second and 40% of a core, and the largest generator kept 50 to 60% all through the flood. **They cost latency on a full host:** a calm append took 12 ms in the engine, against 5 to 7.
+So the pauses now follow the wait for a core, and a host with cores to spare has none.
+
+These were wrong turns:
+
+- **Holding back whoever is over its weight is a trap.** The first form did that, and a whole drill cost 83. The largest tenant had a backlog after the first restart, was marked as a riser on the new loop, lost its weight, and was then held to a quarter of its rate for 140 s. Only risers are held back now, and time alone ends a rise.
+- **Nagle's algorithm in the client** saved nothing. An engine on a full host already gets nine requests with each write.
+- **The kernel's priorities and slices** did less than sleeping did.
+
+## After a flood
+`flood-outlasts-its-cause` failed because the backlog kept bringing the overload back. A window doubled with each round of 20 ms, which quick reads end. The appends that followed from those reads then waited for over 500 ms, and were refused.
+An engine's requests swung between 1,000 and 30,000, and a tenth of the new steps was buried in a backlog each time.
+
+| measured on a busy machine, with the servers on one core | steps a second in the flood | p90 of steps that began 2 to 8 s after it |
+| --- | --- | --- |
+| before | 51,000 to 93,000 | 4.3 to 7.8 s |
+| a backlog that remembers which calls are old (not built) | 57,000 to 85,000 | 1.1 to 5.3 s |
+| **for a second after a cut, slow rounds that add an eighth** | 88,000 to 127,000 | 0.15 to 0.3 s |
+
+## Storms of reconnections
+After a restart of all engines, 5,000 TLS clients made 9,400 handshakes. One costs a client about 1 ms and an engine 0.35, so that took five seconds of two cores. Then each engine sent a "crowded" notice for every second request, to clients with one call each.
+
+| cause | fix |
+| --- | --- |
+| Each engine of a client rested for a random time, so the client mostly connected to another than its first, and then to the first. | Engines that fail in one round rest equally long. |
+| A client dialed the next engine as soon as one had greeted it, before that one's trial had ended. | It waits for the trial. |
+| A client that had given up on a slow handshake found another engine, and then dialed the first again at once. | It returns after up to twenty silence limits. |
+| The notices were a third of an engine's writes. | A client with fewer calls than the least window gets none. |
+
+Now there are 6,700 handshakes in the first three seconds, and the median step is calm after 4 s. It took 14 s before (measured on a busy machine, one run each). The fixes went in one by one, and only the last two together showed in that time.
