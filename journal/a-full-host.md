@@ -63,7 +63,7 @@ An engine's requests swung between 1,000 and 30,000, and a tenth of the new step
 | **for a second after a cut, slow rounds that add an eighth** | 88,000 to 127,000 | 0.15 to 0.3 s |
 
 ## Storms of reconnections
-After a restart of all engines, 5,000 TLS clients made 9,400 handshakes. One costs a client about 1 ms and an engine 0.35, so that took five seconds of two cores. Then each engine sent a "crowded" notice for every second request, to clients with one call each.
+After a restart of all engines, 5,000 TLS clients made 9,400 handshakes. One costs a client about 1 ms and an engine 0.35, so that took five seconds. Then each engine sent a "crowded" notice for every second request, to clients with one call each.
 
 | cause | fix |
 | --- | --- |
@@ -72,4 +72,4 @@ After a restart of all engines, 5,000 TLS clients made 9,400 handshakes. One cos
 | A client that had given up on a slow handshake found another engine, and then dialed the first again at once. | It returns after up to twenty silence limits. |
 | The notices were a third of an engine's writes. | A client with fewer calls than the least window gets none. |
 
-Now there are 6,700 handshakes in the first three seconds, and the median step is calm after 4 s. It took 14 s before (measured on a busy machine, one run each). The fixes went in one by one, and only the last two together showed in that time.
+Now there are 6,700 handshakes in the first three seconds, and the median step is calm after 4 s. It took 14 s before (measured on a busy machine, one run each). The fixes went in one by one, and that time fell only with the second and the fourth, which came last.
