@@ -130,7 +130,7 @@ TEST_F(HeldLists, APrefixsLongTagsAreCountedExactlyToo) {
 class ColdHeldLists : public Story {
  protected:
   // No pass takes their records out of the log.
-  ColdHeldLists() : Story({.shards = 1, .cheap_pass_bytes = 0}) {}
+  explicit ColdHeldLists(ShardId shards = 1) : Story({.shards = shards, .cheap_pass_bytes = 0}) {}
 };
 
 TEST_F(ColdHeldLists, PagesThatWaitForTheDiskAgainAndAgainAreExact) {
@@ -151,7 +151,7 @@ TEST_F(ColdHeldLists, PagesThatWaitForTheDiskAgainAndAgainAreExact) {
 
 class NamesOfColdTags : public ColdHeldLists {
  protected:
-  NamesOfColdTags() {
+  explicit NamesOfColdTags(ShardId shards = 1) : ColdHeldLists(shards) {
     for (size_t i = 0; i < 600; ++i) hold(text(i % 100 == 0 ? "rare/" : "shop/", i % 3, "/", i));
     for (const char* name : {"r", "rare", "rarer/0", "shop", "$workflow"}) hold(name);
   }
@@ -205,6 +205,16 @@ TEST_F(NamesOfColdTags, AreReadOnlyOnceForTheCensusUntilAQuotaHasANewPrefix) {
   expect_counted({"shop/1/", "rare"});
   expect_counted({"rare"});
   expect_counted({""});
+}
+
+struct CensusOfManyShards : NamesOfColdTags {
+  CensusOfManyShards() : NamesOfColdTags(24) {}
+};
+
+TEST_F(CensusOfManyShards, CountsEachOnceThoughItWalksSeveralAtATime) {
+  trim(cluster.state().tail() + 1);
+  cluster.run_for(20s);
+  expect_counted({"shop/", "rare/1"});
 }
 
 // With the parameter, all keys lie in one slice, which then takes several fetches and pages.

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kPageTimeout = 200ms;
 // A failover, or a new leader's ignorance, is over sooner.
 constexpr size_t kTriesOfADeadShard = 5;
+// A walk takes about a tenth of a storage loop's time, and a loop has several shards.
+constexpr size_t kShardsForAWalk = 8;
+constexpr size_t kMostWalks = 8;
 // Engines report an append within this time.
 constexpr Duration kReportingTime = 400ms;
 // Has the bytes that may lie on any shard that is down.
@@ -36,7 +39,7 @@ HeldCensus::HeldCensus(Env& env, const State& state, const Progress& progress, M
       progress_(progress),
       memory_(memory),
       quotas_version_(state.quotas().version),
-      fetch_{.route = {.engine = env.self, .token = env.random.next()},
+      first_{.route = {.engine = env.self, .token = env.random.next()},
              .upto = state.trims().before - 1,
              .min_through = state.tail(),
              .follows = true,
@@ -52,51 +55,63 @@ HeldCensus::HeldCensus(Env& env, const State& state, const Progress& progress, M
       prefix_sizes_.insert(prefix.size());
     }
   }
-  if (tenants_.empty() || fetch_.upto == SeqNum()) fetch_.shard = state.shard_count();
+  if (tenants_.empty() || first_.upto == SeqNum()) first_.shard = state.shard_count();
 }
 
 void HeldCensus::poll() {
-  if (env_.now < ask_at_) return;
-  while (!done() && (tries_ >= kTriesOfADeadShard || has_missed_a_shard()) &&
-         !progress_.serves(fetch_.shard)) {
-    missed_.push_back(fetch_.shard);
-    go_to(fetch_.shard + 1);
+  const size_t most_walks = std::clamp<size_t>(state_.shard_count() / kShardsForAWalk, 1, kMostWalks);
+  for (size_t next = 0; next < walks_.size() || (next < most_walks && first_.shard < state_.shard_count());) {
+    if (next == walks_.size()) {
+      walks_.push_back({first_});
+      walks_.back().fetch.route.token = ++first_.route.token;
+      ++first_.shard;
+    }
+    Walk& walk = walks_[next];
+    if (env_.now >= walk.ask_at && misses(walk)) {
+      missed_.insert(walk.fetch.shard);
+      walks_.erase(walks_.begin() + static_cast<ptrdiff_t>(next));
+      continue;
+    }
+    if (env_.now >= walk.ask_at) ask(walk);
+    ++next;
   }
-  if (done()) return;
-  ask_at_ = env_.now + kPageTimeout;
-  const ShardState& shard = state_.shard(fetch_.shard);
-  const bool asks_primary = tries_ == 0 && shard.primary != Address();
-  fetch_.route.replica = asks_primary ? shard.primary : shard.replicas[tries_ % shard.replicas.size()];
-  fetch_.route.sent = wire::Timestamp::of(env_.now);
-  fetch_.incarnation = state_.incarnations().current_in_short();
-  env_.send(fetch_.route.replica, fetch_);
-  ++tries_;
+}
+
+bool HeldCensus::misses(const Walk& walk) const {
+  return (walk.tries >= kTriesOfADeadShard || has_missed_a_shard()) && !progress_.serves(walk.fetch.shard);
+}
+
+void HeldCensus::ask(Walk& walk) {
+  wire::Fetch& fetch = walk.fetch;
+  walk.ask_at = env_.now + kPageTimeout;
+  const ShardState& shard = state_.shard(fetch.shard);
+  const bool asks_primary = walk.tries == 0 && shard.primary != Address();
+  fetch.route.replica = asks_primary ? shard.primary : shard.replicas[walk.tries % shard.replicas.size()];
+  fetch.route.sent = wire::Timestamp::of(env_.now);
+  fetch.incarnation = state_.incarnations().current_in_short();
+  env_.send(fetch.route.replica, fetch);
+  ++walk.tries;
 }
 
 void HeldCensus::on_reply(const wire::FetchReply& reply) {
-  if (done() || reply.route.token != fetch_.route.token || reply.status != wire::FetchStatus::kOk ||
-      reply.through < fetch_.min_through)
+  const auto walk =
+      std::ranges::find(walks_, reply.route.token, [](const Walk& each) { return each.fetch.route.token; });
+  if (walk == walks_.end() || reply.status != wire::FetchStatus::kOk || reply.through < first_.min_through)
     return;
   // A replica that lacks a new prefix may have left its tags out.
   if (reply.id_seq != SeqNum() && reply.id_seq.value <= quotas_version_.value) return;
   const std::optional<wire::HeldPage> page = decode<wire::HeldPage>(reply.items);
   if (!page) return;
-  ++pages_;
-  for (const wire::HeldTag& held : page->tags) add(held);
+  for (const wire::HeldTag& held : page->tags) add(walk->fetch.shard, held);
   const std::optional<TagKey> next = decode<TagKey>(page->cursor);
-  next ? go_to(fetch_.shard, *next, reply.cut_at.value_or(SeqNum())) : go_to(fetch_.shard + 1);
+  if (!next) return void(walks_.erase(walk));
+  *walk = {walk->fetch};
+  walk->fetch.tag = *next;
+  walk->fetch.after = reply.cut_at.value_or(SeqNum());
+  walk->fetch.route.token = ++first_.route.token;
 }
 
-void HeldCensus::go_to(ShardId shard, const TagKey& tag, SeqNum after) {
-  fetch_.shard = shard;
-  fetch_.tag = tag;
-  fetch_.after = after;
-  ++fetch_.route.token;
-  tries_ = 0;
-  ask_at_ = {};
-}
-
-void HeldCensus::add(const wire::HeldTag& held) {
+void HeldCensus::add(ShardId shard, const wire::HeldTag& held) {
   if (held.bytes == 0 || wire::is_dispatchers(held.tag)) return;
   std::set<TenantId> owners;
   for (const size_t size : prefix_sizes_) {
@@ -105,7 +120,7 @@ void HeldCensus::add(const wire::HeldTag& held) {
   }
   for (const TenantId owner : owners) {
     Count& count = counts_[owner];
-    count.bytes[fetch_.shard] += held.bytes;
+    count.bytes[shard] += held.bytes;
     if (count.dropped_upto != SeqNum() && held.first > count.dropped_upto) count.young_bytes += held.bytes;
   }
 }
@@ -118,7 +133,7 @@ void HeldCensus::add_missed(const QuotaAccount& account, Count& count) const {
     count.bytes[kAnyMissed] = account.held_bytes - std::min(account.held_bytes, found);
   } else {
     for (const auto& [shard, bytes] : known->second) {
-      if (shard == kAnyMissed || std::ranges::binary_search(missed_, shard)) count.bytes[shard] = bytes;
+      if (shard == kAnyMissed || missed_.contains(shard)) count.bytes[shard] = bytes;
     }
   }
   // What was appended while those shards served may be held there. But no trim must raise the count.

@@ -1,5 +1,5 @@
 // Counts the bytes that holds keep below one trim point, for each quota's prefixes. It walks the shards'
-// lists of held tags, one page at a time. A shard that is down counts with all that it may have.
+// lists of held tags, a few shards at a time. A shard that is down counts with all that it may have.
 #pragma once
 
 #include <map>
@@ -30,13 +30,12 @@ class HeldCensus {
 
   HeldCensus(Env& env, const State& state, const Progress& progress, Memory& memory);
 
-  // Asks for the next page, unless one is on its way.
+  // Asks for the next pages, unless they are on their way.
   void poll();
   void on_reply(const wire::FetchReply& reply);
-  bool done() const { return fetch_.shard == state_.shard_count(); }
+  bool done() const { return walks_.empty() && first_.shard == state_.shard_count(); }
   bool has_missed_a_shard() const { return !missed_.empty(); }
-  int64_t pages_of_a_shard() const { return pages_ / static_cast<int64_t>(state_.shard_count()); }
-  SeqNum before() const { return fetch_.upto + 1; }
+  SeqNum before() const { return first_.upto + 1; }
   // Updates the account's shares, and returns the bytes that its buckets won't have once the trimmed ones are
   // dropped. Nothing if its prefixes have changed since the walk began.
   std::optional<uint64_t> settle(const QuotaAccount& account);
@@ -49,8 +48,15 @@ class HeldCensus {
     uint64_t young_bytes = 0;  // Of the tags that began after that.
   };
 
-  void go_to(ShardId shard, const TagKey& tag = {}, SeqNum after = {});
-  void add(const wire::HeldTag& held);
+  struct Walk {
+    wire::Fetch fetch;
+    size_t tries = 0;
+    Time ask_at{};
+  };
+
+  bool misses(const Walk& walk) const;
+  void ask(Walk& walk);
+  void add(ShardId shard, const wire::HeldTag& held);
   void add_missed(const QuotaAccount& account, Count& count) const;
 
   Env& env_;
@@ -58,14 +64,12 @@ class HeldCensus {
   const Progress& progress_;
   Memory& memory_;
   const MetaIndex quotas_version_;
-  std::vector<ShardId> missed_;
+  std::set<ShardId> missed_;
   std::map<TenantId, Count> counts_;
   std::multimap<std::string, TenantId, std::less<>> tenants_;  // By prefix.
   std::set<size_t> prefix_sizes_;
-  wire::Fetch fetch_;
-  int64_t pages_ = 0;
-  size_t tries_ = 0;
-  Time ask_at_{};
+  wire::Fetch first_;  // For the next shard that has yet to be walked.
+  std::vector<Walk> walks_;
 };
 
 }  // namespace metalog

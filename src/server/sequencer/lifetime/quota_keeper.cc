@@ -17,8 +17,6 @@ constexpr double kMostDebt = 10;
 constexpr Duration kCensusPause = 500ms;
 constexpr Duration kLongestCensusPause = 60s;
 constexpr int kPauseForEachCensus = 4;
-// A page takes a storage loop about a millisecond.
-constexpr Duration kPauseForEachPage = 10ms;
 
 bool has_bucket_below(const QuotaAccount& account, SeqNum before) {
   return !account.buckets.empty() && account.buckets.front().tail < before;
@@ -139,10 +137,9 @@ void QuotaKeeper::count_held() {
     if (bytes && (frees || bytes != account.held_bytes)) entry.held.push_back({account.tenant, *bytes});
   }
   if (!entry.held.empty()) raft_.propose(entry);
-  const Duration pause =
-      std::clamp<Duration>(kPauseForEachCensus * (env_.now - census_at_), kCensusPause, kLongestCensusPause);
-  census_at_ = env_.now + std::max(pause, census_->pages_of_a_shard() * kPauseForEachPage);
   census_.reset();
+  census_at_ = env_.now + std::clamp<Duration>(kPauseForEachCensus * (env_.now - census_at_), kCensusPause,
+                                               kLongestCensusPause);
 }
 
 bool QuotaKeeper::set(const wire::Quota& quota, std::optional<MetaIndex> if_version) {
