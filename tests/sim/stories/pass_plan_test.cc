@@ -63,6 +63,33 @@ TEST_F(CostlyPasses, DoNotWaitOnADiskThatIsHalfFull) {
   EXPECT_GT(copied(), 0);
 }
 
+struct IdleHeldTags : Story {
+  IdleHeldTags()
+      : Story({.shards = 1,
+               .log = {.segment_bytes = 256 * kKiB},
+               .index = {.table_postings = 8192},
+               .id_grace_records = 0}) {}
+};
+
+TEST_F(IdleHeldTags, PutNoPassOffUntilTheDiskIsFull) {
+  for (size_t i = 0; i < 8000; ++i) {
+    engine(0).start(append_of(text("held/", i), "only", {.hold = wire::HoldChange::kHold}));
+    if (i % 100 == 99) cluster.run_for(5ms);
+  }
+  trim(engine(0).tail() + 1);
+  cluster.run_for(20s);
+  for (Host* host : cluster.hosts(Role::kStorage))
+    host->disk().options.capacity_bytes = host->disk().folder().used_bytes() + 12 * kMiB;
+  cluster.run_for(2s);
+  for (size_t i = 0; i < 400; ++i) {
+    const Answer answer = engine(0).append(tag, text(i), {.data = std::string(50'000, 'd')});
+    ASSERT_TRUE(answer.ok()) << i << ": " << answer;
+    if (i % 10 == 0) trim(answer.seq);
+    cluster.run_for(1ms);
+  }
+  EXPECT_EQ(cluster.primary(0).host().metric("storage_refused_appends_total"), 0);
+}
+
 // Its records take about ten times a pass's memory.
 class LargePasses : public Story {
  protected:

@@ -9,6 +9,10 @@ namespace {
 
 // Every pass looks at every held tag. This keeps that to a few hundredths of the loop's time.
 constexpr Duration kRestPerUnchangedTag = 100us;
+// But a disk must not fill meanwhile. So the rest ends once the log has taken this part of the free room,
+constexpr uint64_t kRestsInTheRoom = 16;
+// and a pass that goes in steps still frees twice as much.
+constexpr uint64_t kPassesInTheRoom = 8;
 constexpr Duration kRetryDelay = 200ms;
 constexpr uint64_t kLeastWasteBytes = 64 * kKiB;
 // Usually a file is rid of its waste once that is as large as the rest, so no more is copied than was
@@ -45,12 +49,12 @@ bool ForwardCopier::copy_forward_to(SeqNum before) {
   if (!holds_.any() && !pass_) holds_.skip_to(before, replica_log_.settled().length);
   if (holds_.copied_forward() >= before) return true;
   if (is_occupied() || (is_tight(context_) && is_ahead_of_others())) return false;
-  const bool hurried = context_.log.full() && !starved_;
+  const bool hurried = (context_.log.full() || context_.log.end_position() >= rest_ends_at_) && !starved_;
   if (!hurried && !context_.due(forward_at_)) return false;
 
   settled_trim_ = std::max(settled_trim_, before);
   // Copies take room before the log gives any back, so a disk that is short of it goes in small steps.
-  if (is_short_of_room(context_)) before = next_step(before);
+  if (is_short_of_room(context_)) before = next_step(before, affordable_steps());
   holds_.begin_copying_forward(before, settled_trim_);
   begin_pass(Kind::kForward, {before});
   return false;
@@ -64,10 +68,17 @@ void ForwardCopier::reflect(Offset length) {
   begin_pass(Kind::kForward, {holds_.copied_forward()});
 }
 
-SeqNum ForwardCopier::next_step(SeqNum before) const {
+SeqNum ForwardCopier::next_step(SeqNum before, size_t steps) const {
   const auto step =
       std::ranges::lower_bound(truncation_points_, holds_.copied_forward(), {}, &TruncationPoint::max_seq);
-  return step == truncation_points_.end() ? before : std::min(before, step->max_seq + 1);
+  const auto left = static_cast<size_t>(truncation_points_.end() - step);
+  return left < steps ? before : std::min(before, step[static_cast<ptrdiff_t>(steps) - 1].max_seq + 1);
+}
+
+size_t ForwardCopier::affordable_steps() const {
+  if (is_tight(context_) || starved_) return 1;
+  const uint64_t step_bytes = context_.log.stored_bytes() / kTruncationPointDensity + 1;
+  return std::max<size_t>(context_.held_disk.free_bytes() / kPassesInTheRoom / step_bytes, 1);
 }
 
 // A segment is freed only once all its shards have passed it. One that ran ahead would take the room that the
@@ -240,6 +251,9 @@ void ForwardCopier::end_pass() {
           is_short_of_room(context_) ? 1 : std::max<size_t>(context_.log.shards().size(), 1);
       forward_at_ =
           context_.env.now + static_cast<int64_t>(pass_->unchanged_tags() * sharers) * kRestPerUnchangedTag;
+      const Log& log = context_.log;
+      const uint64_t free_bytes = log.room_bytes() - std::min(log.room_bytes(), log.stored_bytes());
+      rest_ends_at_ = log.end_position() + free_bytes / kRestsInTheRoom + 1;
       break;
     }
     case Kind::kRewrite:
@@ -280,6 +294,7 @@ void ForwardCopier::give_up(const Failure& failure) {
 void ForwardCopier::abandon_pass(Duration rest) {
   const Time now = context_.env.now;
   context_.wake_at(forward_at_ = now + kRetryDelay);
+  rest_ends_at_ = UINT64_MAX;
   may_spill_ &= !pass_->has_failed_to_spill();
   if (kind_ != Kind::kForward)
     move_at_ = forward_at_ + rest + kRestsPerAbandonedPass * (now - pass_->began_at());

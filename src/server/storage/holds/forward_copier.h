@@ -40,7 +40,8 @@ class ForwardCopier {
   HeldFile& file() const { return holds_.file(); }
   bool is_occupied() const { return pass_ || purge_check_.is_open(file()) || purge_check_.is_cutting(); }
   bool indexes_further_ids() const { return !file().has_further_ids() && !file().damaged(); }
-  SeqNum next_step(SeqNum before) const;
+  SeqNum next_step(SeqNum before, size_t steps = 1) const;
+  size_t affordable_steps() const;
   bool is_ahead_of_others() const;
   bool has_commands() const { return holds_.points().newest_command >= holds_.copied_forward(); }
   bool log_has_reached_file() const;
@@ -65,12 +66,13 @@ class ForwardCopier {
   ReplicaLog& replica_log_;
   Holds& holds_;
   const std::vector<TruncationPoint>& truncation_points_;
-  SeqNum settled_trim_;    // The newest trim point that no unsettled hold reaches below.
-  bool starved_ = false;   // The last forward pass found no room.
-  bool may_spill_ = true;  // After a scratch file has failed, one forward pass does without.
-  Time forward_at_{};      // No forward pass begins before this,
-  Time move_at_{};         // and no other before this.
-  Offset counted_at_;      // The log's settled length when the last finished move began.
+  SeqNum settled_trim_;                 // The newest trim point that no unsettled hold reaches below.
+  bool starved_ = false;                // The last forward pass found no room.
+  bool may_spill_ = true;               // After a scratch file has failed, one forward pass does without.
+  Time forward_at_{};                   // No forward pass begins before this,
+  Time move_at_{};                      // and no other before this.
+  Offset counted_at_;                   // The log's settled length when the last finished move began.
+  uint64_t rest_ends_at_ = UINT64_MAX;  // A forward pass is due once the log has reached this position.
   // Shifts end once the file's front has got here, so that they don't chase their own copies.
   uint64_t shift_until_ = UINT64_MAX;
   PurgeCheck purge_check_{context_};

@@ -1,11 +1,10 @@
 #include "server/storage/trim/reclaimer.h"
 
+#include "server/storage/trim/spare_room.h"
+
 namespace metalog::storage {
 namespace {
 
-// Neighbouring truncation points are at most this share of the log apart, in entries and in bytes, so a trim
-// frees all but that much.
-constexpr uint64_t kTruncationPointDensity = 64;
 constexpr Duration kHoldTime = 2s;
 // A backup holds up the freeing of space while the log grows by this share, or by so many bytes.
 constexpr uint64_t kBackupDivisor = 8;

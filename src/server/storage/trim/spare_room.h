@@ -5,6 +5,10 @@
 
 namespace metalog::storage {
 
+// Neighbouring truncation points are at most this share of the log apart, in entries and in bytes, so a trim
+// frees all but that much.
+inline constexpr uint64_t kTruncationPointDensity = 64;
+
 // The most that the next checkpoint writes, with the manifests.
 inline uint64_t checkpoint_bytes(const Index& index) {
   constexpr uint64_t kManifestBytes = 64 * kKiB;
