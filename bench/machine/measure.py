@@ -10,12 +10,13 @@ import argparse
 from pathlib import Path
 from typing import Any
 
-from cluster import ROLES, ROOT, fresh_cluster
+from cluster import ROLES, ROOT, Cluster, fresh_cluster
 
 
-def measure(metalog: Path, data: Path, up: str, bench: str) -> dict[str, Any]:
+def measure(metalog: Path, data: Path, up: str, bench: str, generator: Path | None = None) -> dict[str, Any]:
     with fresh_cluster(metalog, data, up) as cluster:
-        return cluster.bench(bench) | {"metrics": {role: cluster.metrics(role) for role in ROLES}}
+        result = Cluster(generator or metalog, cluster.folder).bench(bench, check=generator is None)
+        return result | {"metrics": {role: cluster.metrics(role) for role in ROLES}}
 
 
 def summary(result: dict[str, Any]) -> str:
@@ -24,10 +25,11 @@ def summary(result: dict[str, Any]) -> str:
 
     by_role = "+".join(f"{cpu:.1f}" for cpu in result["server_cpu_us_per_step_by_role"].values())
     within = sum(window["within_limits"] for window in result["windows"])
+    busiest = (result.get("busiest_loop") or {}).get("busy", 0)
     return (
         f"{result['steps_per_s']:.0f} steps/s, append {latency('append')} read {latency('read')} ms, "
         f"{within}/{len(result['windows'])} windows, {result['server_cpu_us_per_step']:.1f} us ({by_role}), "
-        f"{result['wrong_answers']} wrong"
+        f"busiest loop {busiest:.0%}, {result['errors']} errors, {result['wrong_answers']} wrong"
     )
 
 
@@ -50,12 +52,15 @@ def main() -> None:
     parser.add_argument("--up", default="", help="flags of `metalog up` for every case")
     parser.add_argument("--bench", default="", help="flags of `metalog bench` for every case")
     parser.add_argument("--metalog", type=Path, default=ROOT / "build/bin/metalog")
+    parser.add_argument("--generator", type=Path, help="another program to make the load; calls may fail")
     parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="a folder on the disk to use")
     parser.add_argument("--stalls", action="store_true", help="also count slow turns and slow syncs")
     options = parser.parse_args()
     for case in options.cases:
         up, _, bench = case.partition("/")
-        result = measure(options.metalog, options.data, f"{options.up} {up}", f"{options.bench} {bench}")
+        result = measure(
+            options.metalog, options.data, f"{options.up} {up}", f"{options.bench} {bench}", options.generator
+        )
         print(summary(result), flush=True)
         if options.stalls:
             print(stalls(result), flush=True)
