@@ -115,47 +115,55 @@ Status check_readiness(const Target& target, const StandbyMark& mark) {
 }
 
 // It leaves the old site stopped only if the standby is promoted, or if the bucket can't be reached.
-Result<Goal> await_decision(backup::Handover& handover, Duration timeout) {
+Result<Goal> await_decision(backup::Bucket& bucket, backup::Handover& handover, Duration timeout) {
   const auto bits = static_cast<uint32_t>(random_id());
-  std::string why = "the old site hasn't stopped and backed up its last record. If it is lost, add --force";
-  for (const Time deadline = monotonic_now() + timeout; monotonic_now() < deadline;
-       std::this_thread::sleep_for(kLookAgain)) {
+  const Time deadline = monotonic_now() + timeout;
+  for (bool is_decided = false;; std::this_thread::sleep_for(kLookAgain)) {
     Result<std::optional<Goal>> goal = handover.decide(bits);
     if (goal && *goal) return std::move(**goal);
-    if (!goal && goal.failure().error_number == ECANCELED) return goal.failure();
-    if (!goal) why = goal.failure().message;
+    const int error = goal ? 0 : goal.failure().error_number;
+    if (!goal && (is_decided || error == ECANCELED || error == EAGAIN)) return goal.failure();
+    if (monotonic_now() < deadline) continue;
+    const Status cancelled = backup::cancel_handover(bucket);
+    if (cancelled) {
+      return Failure{
+          "the handover is cancelled, since " +
+          (goal ? "the old site hasn't stopped and backed up its last record. If it is lost, add --force"
+                : goal.failure().message)};
+    }
+    is_decided = cancelled.failure().error_number == EALREADY;
+    if (is_decided) continue;
+    return Failure{
+        "the handover is unfinished, and the old site may stay stopped until you run this again, or with "
+        "--cancel: " +
+        cancelled.failure().message};
   }
-  const Status cancelled = handover.cancel();
-  if (cancelled) return Failure{"the handover is cancelled, since " + why};
-  if (cancelled.failure().error_number == EALREADY) return await_decision(handover, timeout);
-  return Failure{
-      text("the handover is unfinished, and the old site may stay stopped until you run this again, or "
-           "with --cancel: ",
-           cancelled.failure().message)};
 }
 
 Status run_promote(const PromoteFlags& flags) {
+  const auto bucket = open_bucket(flags.reachable_place());
+  if (!bucket) return bucket.failure();
+  if (flags.cancel) {
+    const Status cancelled = backup::cancel_handover(**bucket);
+    if (!cancelled)
+      return Failure{text("can't cancel in ", flags.place.url, ": ", cancelled.failure().message)};
+    std::cout << "No handover is under way. The old site goes on once it has seen that.\n";
+    return {};
+  }
   const Result<Target> target = target_of(flags);
   if (!target) return target.failure();
   const Result<StandbyMark> mark = own_mark(*target);
   if (!mark) return mark.failure();
-  if (!flags.force && !flags.cancel) {
+  if (!flags.force) {
     if (Status ready = check_readiness(*target, *mark); !ready || flags.check) return ready;
   }
-  const auto bucket = open_bucket(flags.reachable_place());
-  if (!bucket) return bucket.failure();
   const backup::Site site(target->config.cluster, target->config.sequencer_options());
   backup::Handover handover(**bucket, site, *mark->position, flags.force);
-  if (flags.cancel) {
-    const Status cancelled = handover.cancel();
-    if (cancelled) std::cout << "No handover is under way. The old site goes on once it has seen that.\n";
-    return cancelled;
-  }
   if (Status asked = handover.ask(); !asked) return Failure{"can't promote: " + asked.failure().message};
   if (!flags.force)
     std::cout << "The old site is asked to stop. If this is interrupted, run it again, or with --cancel."
               << std::endl;
-  const Result<Goal> goal = await_decision(handover, std::chrono::seconds(flags.timeout_seconds));
+  const Result<Goal> goal = await_decision(**bucket, handover, std::chrono::seconds(flags.timeout_seconds));
   if (!goal) return goal.failure();
   std::cout << describe(*goal) << "On each host, `metalog standby` ends as soon as its nodes can start.\n";
   return {};

@@ -711,7 +711,7 @@ class RandomRun : BucketRig {
     work();
     standby.run_for(any_scale(random_, 5ms, 500ms));
     bucket.heal();
-    EXPECT_TRUE(standby.handover(false).cancel());
+    EXPECT_TRUE(backup::cancel_handover(bucket));
   }
 
   static ClusterOptions draw_shape(Random& random) {

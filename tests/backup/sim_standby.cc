@@ -46,6 +46,14 @@ SimStandby::SimStandby(BucketRig& rig, ClusterOptions shape)
   }
 }
 
+void SimStandby::remove_files(Machine& machine, Bytes prefix) {
+  for (Host* loop : machine.loops) {
+    loop->crash();
+    const auto names = loop->disk().list();
+    for (const std::string& name : *names) CHECK(!name.starts_with(prefix) || loop->disk().remove(name));
+  }
+}
+
 void SimStandby::restart(Machine& machine, Ending ending) {
   if (!machine.position) return;
   std::vector<Address> addresses;

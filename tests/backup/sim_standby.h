@@ -25,6 +25,8 @@ class SimStandby {
   bool run_both_until(const std::function<bool()>& done, Duration limit = 60s);
   // Until every machine has all that the cluster has ordered now.
   bool catch_up();
+  // It crashes first.
+  static void remove_files(Machine& machine, Bytes prefix);
   // Its command runs again.
   void restart(Machine& machine, Ending ending);
 

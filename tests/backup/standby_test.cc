@@ -73,7 +73,7 @@ TEST_F(Standby, CancelledHandoverLetsTheOldSiteGoOn) {
   ASSERT_TRUE(standby.handover(false).ask());
   ASSERT_TRUE(await_stop());
   cluster.run_for(1s);
-  ASSERT_TRUE(standby.handover(false).cancel());
+  ASSERT_TRUE(backup::cancel_handover(bucket));
   ASSERT_TRUE(await_stop(false));
   for (Host* copier : copiers) copier->pause();
   append("orders", 3);
@@ -82,7 +82,43 @@ TEST_F(Standby, CancelledHandoverLetsTheOldSiteGoOn) {
   EXPECT_FALSE(*standby.handover(false).decide(7));
   for (Host* copier : copiers) copier->resume();
   EXPECT_EQ(expect_exact_promotion(false).point.state.tail(), SeqNum(8));
-  EXPECT_FALSE(standby.handover(false).cancel());
+  EXPECT_FALSE(backup::cancel_handover(bucket));
+}
+
+TEST_F(Standby, StoppedLogGoesOnAndHandsOverAfterItsBucketWasEmptied) {
+  ASSERT_TRUE(standby.handover(false).ask());
+  ASSERT_TRUE(await_stop());
+  bucket.objects.clear();
+  ASSERT_TRUE(catch_up());
+  ASSERT_TRUE(backup::cancel_handover(bucket));
+  ASSERT_TRUE(await_stop(false));
+  append("orders", 3);
+  ASSERT_TRUE(standby.catch_up());
+  for (const std::string& key : bucket.keys_with("handovers/")) bucket.objects.erase(key);
+  expect_exact_promotion(false);
+}
+
+TEST_F(Standby, OnlyOneOfTwoIsPromoted) {
+  SimStandby rival(*this, {.storage_nodes = 3, .shards = 4});
+  ASSERT_TRUE(rival.catch_up());
+  ASSERT_TRUE(rival.handover(false).ask());
+  expect_exact_promotion(false);
+  EXPECT_THAT(rival.handover(true).decide(7).failure().message, HasSubstr("another configuration"));
+  rival.run_for(1s);
+  EXPECT_EQ(rival.machines.front().report.promotion, nullptr);
+}
+
+TEST_F(Standby, ReadThatWaitsForItsFenceGetsNoStaleAnswer) {
+  Host& engine = *cluster.hosts(Role::kEngine).front();
+  ASSERT_TRUE(client().read("orders").ok());
+  engine.pause();
+  Answer answer;
+  client().start(Read{.tag = "orders"}, 15s, [&](const Answer& given) { answer = given; });
+  cluster.run_for(10ms);
+  expect_exact_promotion(false);
+  engine.resume();
+  cluster.run_for(20s);
+  EXPECT_EQ(answer.error, wire::ErrorCode::kUnavailable);
 }
 
 TEST_F(Standby, ForcedPromotionKeepsTheErasuresAndFencesThatFollowedItsPoint) {
@@ -167,11 +203,7 @@ TEST_F(Standby, CopiesAnewAfterItsDiskIsDamaged) {
   ASSERT_TRUE(standby.catch_up());
   standby.run_for(20s);
   SimStandby::Machine& machine = standby.machines.front();
-  machine.loops.front()->crash();
-  const auto names = machine.loops.front()->disk().list();
-  for (const std::string& name : *names) {
-    if (name.starts_with("held")) CHECK(machine.loops.front()->disk().remove(name));
-  }
+  SimStandby::remove_files(machine, "held");
   standby.restart(machine, Ending::kCrash);
   EXPECT_TRUE(standby.run_both_until([&] { return !standby.flaws.empty(); }));
   EXPECT_THAT(standby.flaws, Contains(HasSubstr("damaged")));
@@ -200,6 +232,24 @@ TEST_F(StandbyWithAShortList, CatchesUpByWayOfThePointsThatListEachErasure) {
   expect_exact_promotion(false);
 }
 
+TEST_F(StandbyWithAShortList, RefillsFromNoObjectThatHasErasedData) {
+  for (int person = 0; person < 6; ++person) note(text("person", person));
+  for (int person = 0; person < 6; ++person) {
+    client().erase_and_wait({text("person", person), client().tail()});
+    cluster.run_for(1s);
+    ASSERT_TRUE(standby.catch_up());
+  }
+  ASSERT_TRUE(standby.run_both_until([&] { return !standby.has_bytes("home of person"); }));
+  ASSERT_TRUE(bucket.has_bytes("home of person2"));
+  for (SimStandby::Machine& machine : standby.machines) {
+    SimStandby::remove_files(machine, "segment");
+    standby.restart(machine, Ending::kCrash);
+  }
+  ASSERT_TRUE(standby.catch_up());
+  standby.run_for(5s);
+  EXPECT_FALSE(standby.has_bytes("home of person"));
+}
+
 class StandbyWithExpiry : public Standby {
  protected:
   StandbyWithExpiry() : Standby({.shards = 4, .retention = {.age = 6400ms}, .has_backup = true}) {}
@@ -219,6 +269,23 @@ TEST_F(StandbyWithExpiry, CopiesAnewOnceTheLogThatItLacksHasExpired) {
   ASSERT_TRUE(standby.catch_up());
   EXPECT_THAT(standby.flaws, Contains(HasSubstr("no longer has the log")));
   expect_exact_promotion(false);
+}
+
+TEST_F(StandbyWithExpiry, OldSiteThatHasYetToHearOfAPromotionLeavesItsPoint) {
+  continuous.keep = 100ms;
+  for (Host* copier : copiers) {
+    copier->crash();
+    copier->boot();
+  }
+  cluster.drop({.types = {wire::HandoverNews::kType}});
+  ASSERT_TRUE(standby.catch_up());
+  ASSERT_TRUE(standby.handover(true).ask());
+  const std::string chosen = find()->name().name();
+  for (int round = 0; round < 20; ++round) {
+    append("lost", 1);
+    cluster.run_for(100ms);
+  }
+  EXPECT_THAT(bucket.keys_with(chosen), SizeIs(1));
 }
 
 }  // namespace

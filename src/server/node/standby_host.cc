@@ -3,6 +3,7 @@
 #include <deque>
 #include <thread>
 
+#include "common/base/backoff.h"
 #include "server/backup/standby/follower.h"
 #include "server/backup/standby/standby_loop.h"
 #include "server/node/await_items.h"
@@ -20,6 +21,7 @@ using backup::Goal;
 using backup::StandbyReport;
 
 constexpr Duration kRetryPause = 2s;
+constexpr unsigned kMaxDoublings = 4;
 constexpr Duration kLongLag = 60s;
 
 void say(Severity severity, const std::string& line) { log_line(severity, "standby", line); }
@@ -31,6 +33,7 @@ class StandbyHost {
 
   Result<Goal> run() {
     if (Status taken = take_folders(); !taken) return taken.failure();
+    unsigned failures = 0;
     for (bool is_first = true;; is_first = false) {
       const Result<StandbyReport> end = mark_.position ? follow() : StandbyReport();
       if (!end) return end.failure();
@@ -40,11 +43,14 @@ class StandbyHost {
       }
       if (!end->flaw.empty()) note_problem(end->flaw + ", so it copies the backup anew");
       const Status built = build_storage();
-      if (built) continue;
+      if (built) {
+        failures = 0;
+        continue;
+      }
       // That is most likely a mistake in the command.
       if (is_first && !mark_.position && built.failure().error_number != EAGAIN) return built.failure();
       note_problem("it can't copy the backup: " + built.failure().message);
-      std::this_thread::sleep_for(kRetryPause);
+      std::this_thread::sleep_for(doubled(kRetryPause, failures++, kMaxDoublings));
     }
   }
 

@@ -20,6 +20,32 @@ Result<Goal> decided_goal(Bucket& bucket, const HandoverStep& step) {
       "move this host's folders aside and start its nodes, which then refill"};
 }
 
+// The cluster ignores numbers that it has seen, and its bucket may have been emptied or changed since.
+Status add_step(Bucket& bucket, const Goal& goal, const HandoverStep& step) {
+  const Life& life = goal.point.life;
+  const uint64_t last = std::max(goal.step.number, goal.point.state.handover().step) + 1;
+  for (uint64_t number = goal.step.number + 1; number <= last; ++number) {
+    HandoverStep next = number == last ? step : HandoverStep();
+    next.number = number;
+    next.origin = life.origin;
+    if (Status created = create_step(bucket, life.restore, next); !created) {
+      if (created.failure().error_number != EEXIST) return created;
+      return Failure{"another `metalog promote` has got in between: run this again", EEXIST};
+    }
+  }
+  return {};
+}
+
+Result<WholePoint> newest_point(Bucket& bucket) {
+  const auto lives = read_lives(bucket);
+  if (!lives) return lives.failure();
+  if (lives->empty()) return Failure{"it holds no continuous backup"};
+  auto newest = newest_whole_point(bucket, *lives);
+  if (!newest) return newest.failure();
+  if (!*newest) return Failure{"it has no whole point yet: its first copy is unfinished"};
+  return std::move(**newest);
+}
+
 }  // namespace
 
 bool Goal::is_final() const {
@@ -28,14 +54,10 @@ bool Goal::is_final() const {
 }
 
 Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Position>& own) {
-  const auto lives = read_lives(bucket);
-  if (!lives) return lives.failure();
-  if (lives->empty()) return Failure{"it holds no continuous backup"};
-  auto newest = newest_whole_point(bucket, *lives);
+  Result<WholePoint> newest = newest_point(bucket);
   if (!newest) return newest.failure();
-  if (!*newest) return Failure{"it has no whole point yet: its first copy is unfinished"};
-  const Life& life = (*newest)->life;
-  if (Status fits = site.check_fit(life.cluster, (*newest)->state); !fits) return fits.failure();
+  const Life& life = newest->life;
+  if (Status fits = site.check_fit(life.cluster, newest->state); !fits) return fits.failure();
   if (own && own->origin != life.origin)
     return Failure{
         "it is now the backup of another cluster. To follow that, move the standby's folders aside"};
@@ -47,7 +69,7 @@ Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Pos
   }
   const Result<HandoverStep> step = newest_step(bucket, life.restore);
   if (!step) return step.failure();
-  if (!step->is_decided()) return Goal{std::move(**newest), *step};
+  if (!step->is_decided()) return Goal{std::move(*newest), *step};
   if (step->site == site.id()) return decided_goal(bucket, *step);
   return Failure{
       "a standby with another configuration has been promoted, and its first copy is unfinished. If this "
@@ -65,6 +87,18 @@ Result<Restorable> with_later_history(Bucket& bucket, const WholePoint& point, b
       "come back. Wait for its next full copy, or use `metalog restore`"};
 }
 
+Status cancel_handover(Bucket& bucket) {
+  Result<WholePoint> point = newest_point(bucket);
+  if (!point) return point.failure();
+  const Result<HandoverStep> step = newest_step(bucket, point->life.restore);
+  if (!step) return step.failure();
+  if (step->is_decided())
+    return Failure{"a standby has been promoted already, which can't be cancelled", EALREADY};
+  const entry::Handover seen = point->state.handover();
+  const bool is_stopped = seen.step > step->number ? seen.stops_log : step->stops_log();
+  return is_stopped ? add_step(bucket, {std::move(*point), *step}, {.kind = Kind::kCancelled}) : Status();
+}
+
 Result<Goal> Handover::find_promotable() {
   Result<Goal> goal = find_goal(bucket_, site_, own_);
   if (!goal || goal->step.is_decided()) return goal;
@@ -79,9 +113,13 @@ Status Handover::ask() {
   const Result<Goal> goal = find_promotable();
   if (!goal) return goal.failure();
   if (goal->step.stops_log()) return {};
+  const Result<uint64_t> newest_life = newest_in(bucket_, kLivesFolder);
+  if (!newest_life) return newest_life.failure();
+  if (!is_forced_ && *newest_life != goal->point.life.number)
+    return Failure{"the backup is making a new full copy, and the log would be stopped until that is whole"};
   if (const auto history = with_later_history(bucket_, goal->point, false); !history)
     return history.failure();
-  return add_step(goal->step, {.kind = Kind::kAsked});
+  return add_step(bucket_, *goal, {.kind = Kind::kAsked});
 }
 
 // A host takes no point that it finds after the asking. So the newest from then on is no older than any
@@ -100,25 +138,9 @@ Result<std::optional<Goal>> Handover::decide(uint32_t drawn_bits) {
       .restore = site_.promoted(goal->point.state, drawn_bits).incarnations().current(),
       .life = goal->point.life.number,
       .point = goal->point.name};
-  if (Status added = add_step(goal->step, decision); !added) return added.failure();
+  if (Status added = add_step(bucket_, *goal, decision); !added) return added.failure();
   goal = find_promotable();
   return goal ? Result<std::optional<Goal>>(std::move(*goal)) : goal.failure();
-}
-
-Status Handover::cancel() {
-  const Result<HandoverStep> step = newest_step(bucket_, own_.restore);
-  if (!step) return step.failure();
-  if (step->is_decided())
-    return Failure{"a standby has been promoted already, which can't be cancelled", EALREADY};
-  return step->stops_log() ? add_step(*step, {.kind = Kind::kCancelled}) : Status();
-}
-
-Status Handover::add_step(const HandoverStep& last, HandoverStep next) {
-  next.number = last.number + 1;
-  next.origin = own_.origin;
-  Status created = create_step(bucket_, own_.restore, next);
-  if (created || created.failure().error_number != EEXIST) return created;
-  return Failure{"another `metalog promote` has got in between: run this again", EEXIST};
 }
 
 }  // namespace metalog::backup

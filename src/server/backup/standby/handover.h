@@ -22,6 +22,9 @@ Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Pos
 // The point with what followed it. It fails if erased data could come back.
 Result<Restorable> with_later_history(Bucket& bucket, const WholePoint& point, bool downloads);
 
+// The cluster goes on. It needs no standby, since that may be what has failed. EALREADY after the decision.
+Status cancel_handover(Bucket& bucket);
+
 class Handover {
  public:
   // One that is `forced` takes the newest point that there is, and doesn't wait for the cluster.
@@ -32,12 +35,9 @@ class Handover {
   Status ask();
   // After `ask`. It fixes the point for all hosts, for good. Empty while the final point is still to come.
   Result<std::optional<Goal>> decide(uint32_t drawn_bits);
-  // The cluster goes on. It fails after the decision.
-  Status cancel();
 
  private:
   Result<Goal> find_promotable();
-  Status add_step(const HandoverStep& last, HandoverStep next);
 
   Bucket& bucket_;
   const Site& site_;
