@@ -69,6 +69,17 @@ TEST_F(Standby, OldSiteStaysStoppedAndLeavesTheBucketAlone) {
   EXPECT_THAT(report_of(*copiers[0]).problem, HasSubstr("has been promoted"));
 }
 
+TEST_F(Standby, EngineThatHasMissedTheStopGetsNothingOrdered) {
+  const std::vector<Host*> engines = cluster.hosts(Role::kEngine);
+  cluster.drop({.types = {wire::Update::kType}, .to = {engines.begin(), engines.end()}});
+  ASSERT_TRUE(standby.handover(false).ask());
+  ASSERT_TRUE(await_stop());
+  EXPECT_FALSE(client().append("orders", "late").ok());
+  EXPECT_FALSE(client().call(Trim{SeqNum(3)}).ok());
+  EXPECT_EQ(cluster.state().tail(), SeqNum(5));
+  EXPECT_LT(cluster.state().trims().before, SeqNum(3));
+}
+
 TEST_F(Standby, CancelledHandoverLetsTheOldSiteGoOn) {
   ASSERT_TRUE(standby.handover(false).ask());
   ASSERT_TRUE(await_stop());
@@ -226,6 +237,9 @@ TEST_F(StandbyWithAShortList, CatchesUpByWayOfThePointsThatListEachErasure) {
     cluster.run_for(1s);
   }
   ASSERT_GT(cluster.state().erasures().compacted(), 2);
+  // The purges trail the log.
+  for (SimStandby::Machine& machine : standby.machines)
+    machine.loops.front()->disk().options.max_latency = 100ms;
   ASSERT_TRUE(standby.catch_up());
   EXPECT_TRUE(standby.run_both_until([&] { return !standby.has_bytes("home of person"); }));
   EXPECT_THAT(standby.flaws, IsEmpty());
