@@ -77,7 +77,9 @@ void PullWindow::on_synced(const Page& page, Duration round) {
   Duration& shortest = shortest_rounds_.try_emplace(page.peer, round).first->second;
   shortest = std::min(shortest, round);
   const Duration tolerable = shortest + std::max(kTolerableQueue, shortest / 2);
-  const size_t spare_bytes = (synced_bytes_ - page.synced_bytes) * (tolerable / 1us) / (round / 1us);
+  // A very short round may count pages that had come before it, so it allows only half as much again.
+  const Duration took = std::max(round, tolerable * 2 / 3);
+  const size_t spare_bytes = (synced_bytes_ - page.synced_bytes) * (tolerable / 1us) / (took / 1us);
   spare_bytes_[0] = std::max(spare_bytes_[0], spare_bytes);
   const Duration useful = std::min(round, shortest + kLongestUsefulQueue);
   const size_t needed_bytes =
