@@ -17,6 +17,7 @@ Only the last was built, so the rest is reasoning.
 
 The last needs no search, no revocation and no record in a history. Its price is that a limit which was mostly idle may have only half of its places for about a timeout after a fault.
 Loans also leave a quarter of the places unwanted, so only a rise in demand by that much can be held up by them.
+A call that comes with a place borrows another only while at most half of the limit is wanted. Such calls used up all that could be spared, and new workflows then had to suspend too.
 
 ## The rules
 - A report names the limits that its run's steps wanted. For ten seconds, that function's calls then get one place of each, if it can be spared. A handler that names none gets none.

@@ -45,9 +45,9 @@ export function same(first: unknown, second: unknown): boolean {
   return [...new Set([...one.keys(), ...other.keys()])].every((key) => same(one.get(key), other.get(key)));
 }
 
-/** One that a double doesn't hold. */
+/** One that a double doesn't hold. 2^53 has sixteen digits, and begins with a 9. */
 export function mayHaveLargeNumber(text: string): boolean {
-  return /(?<![.\d])\d{16}|\d[eE]\+?\d{3}/.test(text);
+  return /(?<![.\d])(?:9\d{15}|\d{17})|\d[eE]\+?\d{3}/.test(text);
 }
 
 /** What format 1 made of a value, which had no bigints. */

@@ -11,7 +11,7 @@ Borrowing::Loans Borrowing::lend(Limits& limits, Call& call, Time now) {
   std::erase_if(habits_, [&](const auto& it) { return it.second.until <= now; });
   Loans loans;
   for (const auto& [limit, habit] : habits_) {
-    auto loan = limits.lend(call.id, habit.name, habit.steps.value(), call.function->timeout);
+    auto loan = limits.lend(call, habit.name, habit.steps.value());
     if (!loan) continue;
     call.loans.push_back({limit, loan->steps()});
     loans.push_back(std::move(loan));

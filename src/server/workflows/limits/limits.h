@@ -92,7 +92,7 @@ class Limits {
   // A run of that workflow has named the limit. False if no call can get a loan of it.
   bool want_loans(Bytes id, const LimitName& name, const TagHasher& hasher);
   // Null unless its gate has places to spare. Under a rate, it is for up to so many steps.
-  std::unique_ptr<Loan> lend(Bytes id, const LimitName& name, uint32_t steps, Duration timeout);
+  std::unique_ptr<Loan> lend(const Call& call, const LimitName& name, uint32_t steps);
   // At most so many steps were called under it.
   void repay(std::unique_ptr<Loan> loan, uint32_t steps);
   void write_off(std::unique_ptr<Loan> loan);
@@ -141,7 +141,8 @@ class Limits {
     uint32_t lent = 0;   // those that are lent,
     uint32_t spare = 0;  // and those that it asks of the pool for further loans.
     RecentPeak most_lent;
-    uint32_t starts = 0;  // They are due, and not lent.
+    bool is_ample = false;  // At most half of the limit is wanted.
+    uint32_t starts = 0;    // They are due, and not lent.
     uint32_t lent_starts = 0;
   };
 

@@ -42,13 +42,14 @@ bool Limits::want_loans(Bytes id, const LimitName& name, const TagHasher& hasher
   return true;
 }
 
-std::unique_ptr<Limits::Loan> Limits::lend(Bytes id, const LimitName& name, uint32_t steps,
-                                           Duration timeout) {
-  const std::shared_ptr<Rule> rule = rule_for(id, name, hasher_);
+std::unique_ptr<Limits::Loan> Limits::lend(const Call& call, const LimitName& name, uint32_t steps) {
+  const std::shared_ptr<Rule> rule = rule_for(call.id, name, hasher_);
   const auto found = rule ? gates_.find(key_of(rule->limit, name)) : gates_.end();
   if (found == gates_.end()) return nullptr;
   Gate& gate = found->second;
-  const Time until = context_.now() + kTimeToBorrow + timeout;
+  // A call that was admitted would take two places, and such calls could use up all that can be spared.
+  if (call.places > 0 && !gate.fund.is_ample) return nullptr;
+  const Time until = context_.now() + kTimeToBorrow + call.function->timeout;
   if (gate.fund.spare == 0 || gate.fund.lent >= book_.allowance(gate.key, until) || !may_give_places(gate))
     return nullptr;
   if (rule->limit.concurrency > 0 && (gate.pool == nullptr || gate.taken >= gate.pool->room()))
@@ -91,6 +92,7 @@ void Limits::set_places_aside(Gate& gate, size_t demand) {
   const uint32_t wish = is_lending(gate) ? std::min(std::bit_ceil(2 * fund.most_lent.value() + 2), most) : 0;
   fund.size = std::max(wish, fund.lent);
   fund.spare = std::min(fund.size - fund.lent, unwanted);
+  fund.is_ample = unwanted > concurrency / 4;
   book_.set_wish(gate.key, fund.size);
 }
 
