@@ -15,6 +15,20 @@ Task<Reply<Answer>> take_patiently(ObjectServer& server) {
   return server.ask(start, 10s);
 }
 
+TEST_F(ObjectLosses, ATakeFromABacklogReadsOnlyTheValueAndItsOwnItems) {
+  const std::string item = item_for("1", 0ms);
+  const std::vector<client::Batch::Entry> items(1000, {item});
+  first.log().append({.tag = items_of("jobs"), .entries = items}, kSucceeds);
+  cluster.run_for(100ms);
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Take{9, 1h, 5}));
+  cluster.run_for(1s);
+  first.log().append({.tag = items_of("jobs"), .entries = items}, kSucceeds);
+  cluster.run_for(100ms);
+  const size_t before = first.reads;
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Take{9, 1h, 5}));
+  EXPECT_EQ(first.reads - before, 2);
+}
+
 TEST_F(ObjectLosses, NoNumberOfItsOwnNotesHidesAKey) {
   EXPECT_TRUE(result_of(cluster, set_both_to_one(first, {"home", "other"})));
   for (size_t batch = 0; batch < 11; ++batch) {

@@ -139,7 +139,7 @@ Task<Reply<Items::Found>> Items::fetch(LaneValue& value, OpenJob::Phase phase, s
   co_return ready;
 }
 
-Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted, std::optional<Page>& first_page) {
+Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted, Reading& reading) {
   LaneValue& value = lane.jobs;
   Reply<Found> due_again = co_await fetch(value, kWaiting, std::min(wanted, kMostFetchedInARound));
   if (!due_again) co_return due_again;
@@ -148,39 +148,46 @@ Task<Reply<Items::Found>> Items::find_ready(Lane& lane, size_t wanted, std::opti
   const size_t most = ready.items.size() == kMostFetchedInARound ? kMostFetchedInARound : kMostJobsInARound;
   wanted = std::min(wanted, most);
   // A run of items that aren't ready is passed in ever longer steps.
-  size_t others = 0;
+  size_t unready = 0;
+  size_t passed = 0;
   uint64_t& after = ready.read_upto = value.cursor;
-  const uint64_t start = after;
-  while (ready.items.size() < wanted && lane.room() > 0 && others < kMostPassedInARound) {
-    const size_t limit = std::min(wanted - ready.items.size() + others, lane.room());
+  const auto wants_more = [&] {
+    return ready.items.size() < wanted && lane.room() > 0 && after < reading.upto;
+  };
+  while (wants_more() && passed < kMostPassedInARound) {
+    const size_t limit = std::min(wanted - ready.items.size() + unready, lane.room());
     const client::Read read{.tag = tag_, .after = after, .limit = static_cast<uint32_t>(limit)};
-    const bool is_known = after == start && first_page;
-    Reply<Page> page = is_known ? *first_page : Page();
+    const bool is_known = reading.pages.contains(after);
+    Reply<Page> page = is_known ? reading.pages.at(after) : Page();
     if (!is_known) page = co_await world_.read(read);
-    if (page && after == start) first_page = *page;
+    if (page && lane.delays.least_ms == 0) reading.pages.emplace(after, *page);
     if (failed_with(page, ErrorCode::kTrimmed) && page.error().seq > after + 1) {
       after = value.cursor = page.error().seq - 1;
       continue;
     }
     if (!page) co_return page.error();
     for (const client::Record& item : *page) {
-      if (ready.items.size() == wanted || lane.room() == 0) break;
+      if (!wants_more()) break;
       after = item.seq;
       // A note alone must not change the value, whose writing would undo the release.
       if (is_note(item)) continue;
       value.cursor = item.seq;
-      others += 1 + item.data.size() / kKiB;
+      passed += 1 + item.data.size() / kKiB;
+      ++unready;
       const uint64_t delay_ms = delay_ms_of(item);
       if (!lane.delays.has(delay_ms)) continue;
       const uint64_t due_ms = delay_ms > 0 ? due_ms_of(item, world_.timers.unix_ms()) : 0;
       const bool is_dying = item.data.starts_with(kDyingStart);
       value.open.push_back({.seq = item.seq, .phase = is_dying ? kDying : kWaiting, .ms = due_ms});
       ++value.passed;
-      if (!is_dying && due_ms <= world_.timers.unix_ms()) ready.items[item.seq] = item;
+      if (is_dying || due_ms > world_.timers.unix_ms()) continue;
+      ready.items[item.seq] = item;
+      --unready;
     }
     if (!page->more) break;
   }
-  ready.has_more |= ready.items.size() == most || others >= kMostPassedInARound;
+  ready.has_enough = ready.items.size() == wanted || passed >= kMostPassedInARound;
+  ready.has_more |= ready.items.size() == most || passed >= kMostPassedInARound;
   co_return ready;
 }
 

@@ -86,8 +86,15 @@ class Items {
   // Items by their numbers.
   struct Found {
     std::map<uint64_t, client::Record> items;
-    bool has_more = false;   // It was cut short by the limits of a round.
-    uint64_t read_upto = 0;  // The lane's cursor, or the last of the notes that follow it.
+    bool has_enough = false;  // For the takers, or for one round.
+    bool has_more = false;    // It was cut short by the limits of a round.
+    uint64_t read_upto = 0;   // The lane's cursor, or the last of the notes that follow it.
+  };
+
+  // What the lanes of one round share, since each passes over all the items.
+  struct Reading {
+    std::map<uint64_t, client::Page> pages;  // By the number that each follows.
+    uint64_t upto = UINT64_MAX;              // No later item can go out in this round.
   };
 
   Items(World& world, const std::string& queue);
@@ -97,8 +104,7 @@ class Items {
   const std::string& tag() const { return tag_; }
 
   // Opens jobs until `wanted` can be delivered now.
-  // `first_page` may have what follows the lane's cursor. If it is empty, it gets that.
-  Task<Reply<Found>> find_ready(Lane& lane, size_t wanted, std::optional<client::Page>& first_page);
+  Task<Reply<Found>> find_ready(Lane& lane, size_t wanted, Reading& reading);
   // Copies dying jobs to the dead letters, and tells each one's number. False if any has failed.
   Task<bool> bury(LaneValue& value, std::function<void(uint64_t)> on_buried);
 

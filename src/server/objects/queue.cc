@@ -217,21 +217,18 @@ Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {
   if (wanted == 0) co_return ready;
   ready.read_upto = UINT64_MAX;
   value.merge();
-  // Every lane reads all the items. Those that are level with the first wait for it, and use its page.
-  const uint64_t first_cursor = value.lanes[0].jobs.cursor;
-  const auto follows = [&](size_t index) {
-    return index > 0 && value.lanes[index].jobs.cursor == first_cursor;
-  };
-  std::vector<std::optional<client::Page>> pages(value.lanes.size());
-  std::vector<std::optional<Task<Reply<Items::Found>>>> searches(value.lanes.size());
+  // The lane without delays goes first, and mostly has enough. The others then only keep up with it, on its
+  // pages, since jobs go out oldest first.
+  Items::Reading reading;
+  std::vector<Task<Reply<Items::Found>>> searches;
+  searches.reserve(value.lanes.size());
+  searches.push_back(items_.find_ready(value.lanes[0], wanted, reading));
   for (size_t index = 0; index < searches.size(); ++index) {
-    if (!follows(index)) searches[index] = items_.find_ready(value.lanes[index], wanted, pages[index]);
-  }
-  for (size_t index = 0; index < searches.size(); ++index) {
-    std::optional<Task<Reply<Items::Found>>>& search = searches[index];
-    if (!search) search = items_.find_ready(value.lanes[index], wanted, pages[0]);
-    Reply<Items::Found> found = co_await std::move(*search);
+    Reply<Items::Found> found = co_await std::move(searches[index]);
     if (!found) co_return found;
+    if (index == 0 && found->has_enough) reading.upto = value.lanes[0].jobs.cursor;
+    while (searches.size() < value.lanes.size())
+      searches.push_back(items_.find_ready(value.lanes[searches.size()], wanted, reading));
     if (value.lanes[index].room() > 0) ready.read_upto = std::min(ready.read_upto, found->read_upto);
     ready.has_more |= found->has_more;
     ready.items.merge(take_value(found).items);
