@@ -1,7 +1,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc ../../bench/load/command/*.cc ../../checker/command/*.cc)
-if(METALOG_SANITIZE) # They need their own allocator.
-  list(FILTER sources EXCLUDE REGEX /allocation.cc$)
-endif()
 add_executable(metalog ${sources})
 find_package(absl REQUIRED)
 target_link_libraries(metalog PRIVATE

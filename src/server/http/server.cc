@@ -11,7 +11,6 @@
 #include <deque>
 #include <thread>
 
-#include "common/base/block_cache.h"
 #include "common/base/memory.h"
 #include "server/http/api.h"
 #include "server/http/connection.h"
@@ -72,7 +71,6 @@ class Worker final : public Service {
   void run(const std::string& name) {
     name_this_thread(name);
     if (api_) advise_huge_heap();
-    BlockCache blocks;
     const auto stay = asio::make_work_guard(context_);
     context_.run();
   }

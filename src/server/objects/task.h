@@ -11,9 +11,10 @@
 #include <optional>
 #include <utility>
 
-#include "common/base/block_cache.h"
-
 namespace metalog::objects {
+
+void* take_frame(size_t size_bytes);
+void give_back_frame(void* frame, size_t size_bytes);
 
 // It begins at once, so several that are started before any is awaited run together. Destroying it ends the
 // work where it stands. What it was given by reference must outlive it.
@@ -28,9 +29,9 @@ class [[nodiscard]] Task {
       std::coroutine_handle<> await_suspend(Handle ended) const noexcept { return ended.promise().waiter; }
     };
 
-    // g++ would free a frame without telling its size.
-    static void* operator new(size_t size_bytes) { return BlockCache::allocate(size_bytes); }
-    static void operator delete(void* frame, size_t size_bytes) { BlockCache::release(frame, size_bytes); }
+    // NOLINTNEXTLINE(misc-new-delete-overloads): a frame's size is needed to give it back.
+    static void* operator new(size_t size_bytes) { return take_frame(size_bytes); }
+    static void operator delete(void* frame, size_t size_bytes) { give_back_frame(frame, size_bytes); }
 
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_never initial_suspend() const { return {}; }
