@@ -152,6 +152,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [one-admission-for-calls](one-admission-for-calls.md): Every call of the API passes one admission.
 
 ## Clients and workflows
+- [cheaper-objects](cheaper-objects.md): Where a key's operation and a job spend their CPU, what halved that, and many jobs in one call.
 - [parked-jobs](parked-jobs.md): Keeping jobs that await a retry out of a queue's value.
 - [shared-state](shared-state.md): Combining a busy key's operations in the engine, and transactions, queues and locks on top of the log.
 - [client-outcomes](client-outcomes.md): When a client may say that an append had no effect.
