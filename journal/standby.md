@@ -42,3 +42,7 @@ A handover with no loss is still a restore: functions are paused, and a workflow
 ## Checks
 The random runs add a standby to the backup's faults. They kill its hosts and cut their power, ask and cancel, and then promote it under load, with or without force. The promoted cluster is compared with the true log.
 The first 1,200 seeds found two bugs (simulated). A trim that had waited for a forgetting was ordered after the stop. And with a `keep` of 100 ms, the old site expired the point that a forced promotion had chosen.
+Nine rules were taken out in turn, and a story fails for each. Two more have none: that a host takes no point after the asking, which only spares it a new copy, and that a loop's purge holds its next snapshot back.
+
+A model that wrote none of it then tried it on real processes. Steps were numbered by the bucket, and the metalog remembered the last number. So after a cancelled handover and a move to another bucket, the old site ignored a promotion. Steps now go on from the number in the newest point, and a decision is the metalog's last.
+One needless refusal is left. If all the old site's sequencers restart after its final point, clients that connect to it then get `restored` at the new site.

@@ -45,14 +45,18 @@ Result<Target> target_of(const TargetFlags& flags) {
 }
 
 Status create_local_cluster(const TargetFlags& flags, backup::Bucket& bucket) {
-  const Result<backup::Restorable> point = backup::Restorable::find(bucket, {});
+  Result<backup::WholePoint> point = backup::newest_point(bucket);
+  for (bool is_first = true; !point && point.failure().error_number == EAGAIN; is_first = false) {
+    if (is_first) std::cerr << "Waiting for the backup's first copy...\n";
+    std::this_thread::sleep_for(1s);
+    point = backup::newest_point(bucket);
+  }
   if (!point) return point.failure();
-  const backup::Manifest manifest = point->outline();
   if (Status made = make_folders(flags.dir); !made) return made;
-  const Result<LocalCluster> cluster = flags.open_or_create_for(manifest.state);
+  const Result<LocalCluster> cluster = flags.open_or_create_for(point->state);
   if (!cluster) return cluster.failure();
   return replace_file(flags.config_file(),
-                      format_config(with_identity_of(cluster->config(), manifest.cluster, manifest.state)));
+                      format_config(with_identity_of(cluster->config(), point->life.cluster, point->state)));
 }
 
 std::string describe(const Goal& goal) {
@@ -122,7 +126,7 @@ Result<Goal> await_decision(backup::Bucket& bucket, backup::Handover& handover, 
     Result<std::optional<Goal>> goal = handover.decide(bits);
     if (goal && *goal) return std::move(**goal);
     const int error = goal ? 0 : goal.failure().error_number;
-    if (!goal && (is_decided || error == ECANCELED || error == EAGAIN)) return goal.failure();
+    if (!goal && (is_decided || error == ECANCELED || error == EBUSY)) return goal.failure();
     if (monotonic_now() < deadline) continue;
     const Status cancelled = backup::cancel_handover(bucket);
     if (cancelled) {

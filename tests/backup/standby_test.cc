@@ -53,8 +53,10 @@ TEST_F(Standby, PlannedHandoverLosesNothing) {
   EXPECT_THAT(standby.flaws, IsEmpty());
 }
 
-TEST_F(Standby, OldSiteStaysStoppedAndLeavesTheBucketAlone) {
+TEST_F(Standby, OldSiteStaysStoppedAndLeavesEvenAnEmptiedBucketAlone) {
   expect_exact_promotion(false);
+  cluster.run_for(1s);
+  bucket.objects.clear();
   cluster.power_cycle_all();
   for (Host* copier : copiers) {
     copier->crash();

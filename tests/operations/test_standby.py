@@ -78,6 +78,7 @@ class Standby(OperatorCase):
         self.assertIn("nothing is lost", self.promote(other, standby))
         self.assertEqual(self.do_at(other, "read", "--json", "--upto", last), records)
         self.assertIn("hand over to its standby", self.refusal("append", "orders", "late", "--timeout=1"))
+        self.assertRegex(self.attempt("status").stdout, "(?s)^NOT SERVING.*hand over to its standby")
         self.assertIn("has a cluster's data", self.at(other, "standby", self.place).stderr)
         there = self.do_at(other, "append", "orders", "there").strip()
 

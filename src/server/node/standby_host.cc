@@ -48,7 +48,8 @@ class StandbyHost {
         continue;
       }
       // That is most likely a mistake in the command.
-      if (is_first && !mark_.position && built.failure().error_number != EAGAIN) return built.failure();
+      const int error = built.failure().error_number;
+      if (is_first && !mark_.position && error != EAGAIN && error != EBUSY) return built.failure();
       note_problem("it can't copy the backup: " + built.failure().message);
       std::this_thread::sleep_for(doubled(kRetryPause, failures++, kMaxDoublings));
     }

@@ -13,12 +13,16 @@ class HandoverWatch {
       : env_(env), options_(options), feed_(feed) {}
 
   // It has looked, and no standby has been promoted.
-  bool may_copy() const { return step_ && !step_->is_decided(); }
+  bool may_copy() const { return step_ && !is_promoted(); }
   std::string problem() const;
   // Call it at least once a tick.
   void poll();
 
  private:
+  bool is_promoted() const {
+    return (step_ && step_->is_decided()) || feed_.state().handover().step == kLastStep;
+  }
+
   Env& env_;
   const ContinuousOptions& options_;
   const Feed& feed_;

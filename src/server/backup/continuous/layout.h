@@ -105,6 +105,9 @@ struct HandoverStep {
   PointName point;
 };
 
+// The metalog has a decision under this number. So no step follows it there, whatever becomes of the bucket.
+inline constexpr uint64_t kLastStep = UINT64_MAX;
+
 // Both are for the cluster with this last restore.
 Status create_step(Bucket& bucket, IncarnationId of_restore, const HandoverStep& step);
 // It looks only past the `known` one.

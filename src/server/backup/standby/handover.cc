@@ -23,6 +23,8 @@ Result<Goal> decided_goal(Bucket& bucket, const HandoverStep& step) {
 // The cluster ignores numbers that it has seen, and its bucket may have been emptied or changed since.
 Status add_step(Bucket& bucket, const Goal& goal, const HandoverStep& step) {
   const Life& life = goal.point.life;
+  if (goal.point.state.handover().step == kLastStep)
+    return Failure{"the cluster has handed over to a standby already", EALREADY};
   const uint64_t last = std::max(goal.step.number, goal.point.state.handover().step) + 1;
   for (uint64_t number = goal.step.number + 1; number <= last; ++number) {
     HandoverStep next = number == last ? step : HandoverStep();
@@ -36,17 +38,17 @@ Status add_step(Bucket& bucket, const Goal& goal, const HandoverStep& step) {
   return {};
 }
 
+}  // namespace
+
 Result<WholePoint> newest_point(Bucket& bucket) {
   const auto lives = read_lives(bucket);
   if (!lives) return lives.failure();
   if (lives->empty()) return Failure{"it holds no continuous backup"};
   auto newest = newest_whole_point(bucket, *lives);
   if (!newest) return newest.failure();
-  if (!*newest) return Failure{"it has no whole point yet: its first copy is unfinished"};
+  if (!*newest) return Failure{"it has no whole point yet: its first copy is unfinished", EAGAIN};
   return std::move(**newest);
 }
-
-}  // namespace
 
 bool Goal::is_final() const {
   const entry::Handover& handover = point.state.handover();
@@ -75,7 +77,7 @@ Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Pos
       "a standby with another configuration has been promoted, and its first copy is unfinished. If this "
       "host "
       "belongs to that site, give it the same file as the others",
-      EAGAIN};
+      EBUSY};
 }
 
 Result<Restorable> with_later_history(Bucket& bucket, const WholePoint& point, bool downloads) {

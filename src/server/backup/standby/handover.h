@@ -16,7 +16,10 @@ struct Goal {
       step;  // It was read after the point was found. If it is decided, then for this site and point.
 };
 
-// `own` is empty for a host that has no data yet.
+// It fails with EAGAIN during the backup's first copy.
+Result<WholePoint> newest_point(Bucket& bucket);
+// `own` is empty for a host that has no data yet. It also fails with EBUSY, if another site has been promoted
+// and has yet to back itself up.
 Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Position>& own);
 
 // The point with what followed it. It fails if erased data could come back.

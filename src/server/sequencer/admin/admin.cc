@@ -176,7 +176,11 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
 Admin::Answer Admin::run(const wire::StatusCommand& command) {
   if (command.version < 1) return refusal("this version of status is unknown");
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
-  if (const std::string obstacle = carried_.obstacle(); !obstacle.empty()) {
+  const std::string obstacle =
+      raft_.tip().handover().stops_log
+          ? text(kHandedOver, ". Unless that is promoted, `metalog promote --cancel` lets it go on")
+          : carried_.obstacle();
+  if (!obstacle.empty()) {
     for (wire::ShardStatus& shard : status.shards) shard.problem = obstacle;
   }
   add_attendance(raft_.tip(), progress_.attendance(), status);
