@@ -90,3 +90,18 @@ It reported all 22 breaches that it planted, and the benchmark's 5,524,918 steps
 
 In `random_faults`, one healing took 57 s of the 120 allowed, after a storage node had lost its disk. Shards kept failing over from all the slow storage nodes meanwhile, so overload is likely, but not proven.
 With only lost disks, fewer nodes and less other load, the longest of ten healings took 4.7 s. At a4a6fed, run at the same time, it was 8.0 s.
+
+## A deep log through real power losses
+The question is whether tag pages and the panel of witnesses keep every promise when unsynced writes are really lost. Only a machine's power loss drops those, and eight small machines are enough.
+
+Commit 070740fc ran on four storage machines and three sequencers', with two clusters side by side. The engines and clients kept their power. All figures are measured.
+
+- **The deep one** was aged by 5 million steps of 200,000 held shipments, with the deep job's small caches and a retention that trimmed half of its log. The kernels dropped their page caches every second. It then took 8,000 steps a second, a fifth of them cold resumes.
+- **The other** ran `metalog record --keep 150000 --erase` at 5,000 calls a second, with segments, caches and pages of 1 MiB.
+
+| run | power losses: all servers; all storage; all sequencers; one machine | partitions | operations checked | result |
+| --- | --- | --- | --- | --- |
+| 340 s | 16; 6; 6; 13 | 6 | 3.4M | no breach, and no wrong answer or failed call in 2.7M steps |
+| 115 s, at 1,500 disk operations a second and less load | 8; 0; 0; 0 | 0 | 0.3M more | the same, in 92,000 steps |
+
+After each run the shipments were replayed in full, and all were right. Both clusters healed by themselves, no node found damage, and the recorded history showed all 555,832 of its records.

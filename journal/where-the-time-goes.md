@@ -110,3 +110,6 @@ A throwaway build took the next variant each second, in a shuffled order. Each f
 | sequencers always poll; no loop polls | +2% ± 4; −1% ± 5 | |
 
 A thread for writes had to gain 8%, so it isn't kept.
+
+## The second cluster
+The question was whether the lead finds the steadiest sequencer on real hosts, and what frames and gateways gain by heeding slow machines less. The simulator has no hosts that steal time.

@@ -222,5 +222,50 @@ TEST_P(MostRelaysSlow, EnginesFindTheOneThatIsNot) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MostRelaysSlow, testing::Range<uint64_t>(1, 7));
 
+class BusyHosts : public Story {
+ protected:
+  BusyHosts() : Story(twelve_storage_nodes()) {}
+
+  static ClusterOptions twelve_storage_nodes() {
+    ClusterOptions options = large_cluster(2, 0);
+    options.storage_nodes = 12;
+    return options;
+  }
+  // Their hosts keep them waiting for over half of the time, but never for as long as an ordinary stall.
+  void keep_waiting(const std::function<std::vector<const Node*>()>& choose, Duration duration) {
+    for (const Time end = cluster.world().now() + duration; cluster.world().now() < end;) {
+      for (const Node* node : choose()) {
+        node->pause();
+        load.run_for(13ms, 0.1);
+        node->resume();
+      }
+      load.run_for(4ms, 0.1);
+    }
+    load.finish();
+  }
+
+  Load load{cluster};
+};
+
+TEST_F(BusyHosts, TheLeadGoesToTheSteadiestSequencerAndStays) {
+  const Node* leader = cluster.leader();
+  std::vector<const Node*> others{&cluster.sequencer(0), &cluster.sequencer(1), &cluster.sequencer(2)};
+  std::erase(others, leader);
+  const Term before = cluster.state().term();
+  keep_waiting([&] { return std::vector{leader, others[0]}; }, 10s);
+  EXPECT_EQ(cluster.leader(), others[1]);
+  EXPECT_EQ(cluster.state().term() - before, 1);
+}
+
+TEST_F(BusyHosts, JitterThatGoesWithTheLeadMovesItOnceFromEach) {
+  const Term before = cluster.state().term();
+  const auto the_leader = [&] {
+    cluster.run_until("a leader", [&] { return cluster.leader() != nullptr; });
+    return std::vector<const Node*>{cluster.leader()};
+  };
+  keep_waiting(the_leader, 25s);
+  EXPECT_LE(cluster.state().term() - before, 3);
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -7,15 +7,23 @@ constexpr Duration kTimingInterval = 10ms;
 
 }  // namespace
 
+// The wait for one of the leader's frames would count as its jitter.
+void LeaderWatch::send(Address sequencer, const auto& timing) {
+  env_.send(sequencer, timing);
+  if (jitter_watch_.is_on()) env_.frames.hurry(sequencer);
+}
+
 bool LeaderWatch::receive(Address from, const Message& message) {
   if (role_of(from) != Role::kSequencer) return false;
   if (const auto reply = message.as<TimingReply>()) {
     delays_.note(from, reply->sent.age(env_.now));
+    jitter_watch_.note(from, reply->sent.age(env_.now));
     return true;
   }
+  if (const auto jitters = message.as<Jitters>()) return jitter_watch_.on_jitters(from, *jitters), true;
   const auto timing = message.as<Timing>();
   if (!timing) return false;
-  env_.send(from, TimingReply{timing->sent});
+  send(from, TimingReply{timing->sent});
   std::erase(critics_, from);
   if (raft_.serving() && timing->slow_in == raft_.log().term()) critics_.push_back(from);
   return true;
@@ -47,6 +55,7 @@ Time LeaderWatch::poll() {
     leader_since_ = clock_.now();
   }
   if (delays_.advance()) judge();
+  jitter_watch_.poll();
   if (!raft_.serving()) critics_.clear();
   if (critics_.size() >= raft::majority_of(raft_.sequencers().size())) pass_the_lead();
 
@@ -55,7 +64,7 @@ Time LeaderWatch::poll() {
   for (const Address sequencer : raft_.sequencers()) {
     if (sequencer == env_.self) continue;
     const bool complains = sequencer == leader_ && slow_ && !excused_;
-    env_.send(sequencer, Timing{wire::Timestamp::of(env_.now), complains ? raft_.log().term() : Term()});
+    send(sequencer, Timing{wire::Timestamp::of(env_.now), complains ? raft_.log().term() : Term()});
   }
   return time_at_ = clock_.now() + kTimingInterval;
 }

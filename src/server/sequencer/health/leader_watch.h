@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/sequencer/health/delays.h"
+#include "server/sequencer/health/jitter_watch.h"
 #include "server/sequencer/raft/raft.h"
 
 namespace metalog {
@@ -22,13 +23,14 @@ class LeaderWatch {
  public:
   LeaderWatch(Env& env, const AwakeClock& clock, raft::Raft& raft) : env_(env), clock_(clock), raft_(raft) {}
 
-  // False if the message isn't one of the two above.
+  // False if the message isn't one of the two above, or `Jitters`.
   bool receive(Address from, const Message& message);
   void on_cut() { busy_until_ = clock_.now() + Delays::kMemory; }
   // Returns the next deadline, by `clock`.
   Time poll();
 
  private:
+  void send(Address sequencer, const auto& timing);
   void judge();
   void pass_the_lead();
   bool is_slow(Address sequencer) const;
@@ -38,6 +40,7 @@ class LeaderWatch {
   raft::Raft& raft_;
   // An append makes about three round trips over the leader's link.
   Delays delays_{clock_, env_.tuning.tolerable_queue / 3};
+  JitterWatch jitter_watch_{env_, clock_, raft_};
   Time busy_until_{};
   Time time_at_{};
 
