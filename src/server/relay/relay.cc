@@ -7,6 +7,7 @@
 #include "common/wire/erasure.h"
 #include "common/wire/panel.h"
 #include "common/wire/reading.h"
+#include "common/wire/strain.h"
 #include "common/wire/witness.h"
 #include "server/ordering/feed.h"
 #include "server/ordering/publisher.h"
@@ -31,6 +32,7 @@ class Relay final : public Actor, Feed::Listener {
         [[fallthrough]];
       case wire::Room::kType:
       case wire::Warmth::kType:
+      case wire::Strain::kType:
       case wire::Carried::kType:
       case wire::ReadyToForget::kType:
       case wire::HintsUp::kType:

@@ -63,6 +63,7 @@ void Intake::keep(Line& line, Address from, const Request& request, size_t cost)
 void Intake::charge(TenantId tenant, size_t cost) {
   if (tenant == kDispatcherTenant) return;
   env_.shares->count(tenant, cost);
+  totals_.cost += cost;
   Line& line = line_of(tenant);
   const int64_t most_debt = kMostTurnsOfDebt * static_cast<int64_t>(turn_cost_);
   line.allowance =

@@ -19,6 +19,11 @@ namespace metalog::storage {
 class Intake {
  public:
   using Request = std::variant<wire::Fetch, wire::ShardAppend>;
+  struct Totals {
+    uint64_t requests = 0;
+    uint64_t delayed = 0;  // Deferred, or marked as they came.
+    uint64_t cost = 0;
+  };
 
   // `turn_requests`: the work that several tenants divide in each turn, in fetches from memory.
   Intake(Env& env, size_t turn_requests) : env_(env), turn_cost_(turn_requests * kRequestCost) {}
@@ -30,7 +35,10 @@ class Intake {
     if (env_.shares->marks(request.tenant, request.route.engine, cost, env_.tuning.tolerable_queue))
       request.route.congested = true;
     Line& line = line_of(request.tenant);
-    if (line.allowance <= 0 || line.waiting_cost > 0) return keep(line, from, request, cost), true;
+    const bool waits = line.allowance <= 0 || line.waiting_cost > 0;
+    totals_ = {totals_.requests + 1, totals_.delayed + (waits || request.route.congested ? 1 : 0),
+               totals_.cost + cost};
+    if (waits) return keep(line, from, request, cost), true;
     line.allowance -= static_cast<int64_t>(cost);
     return false;
   }
@@ -40,6 +48,7 @@ class Intake {
   // Call it once in each turn, after the arrivals. Returns when it needs the next.
   Time serve(const std::function<void(Address, const Request&)>& take);
   uint64_t deferred() const { return deferred_; }
+  const Totals& totals() const { return totals_; }
 
  private:
   struct Waiting {
@@ -79,6 +88,7 @@ class Intake {
   Time served_at_;  // In the last turn.
   Time full_until_;
   uint64_t deferred_ = 0;
+  Totals totals_;
 };
 
 }  // namespace metalog::storage

@@ -19,6 +19,7 @@
 #include "server/storage/pages/warmth_gauge.h"
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
+#include "server/storage/strain_gauge.h"
 #include "server/storage/trim/footprint.h"
 #include "server/storage/trim/refill_estimate.h"
 #include "server/storage/trim/room_gauge.h"
@@ -687,6 +688,7 @@ class Storage final : public Actor, private Feed::Listener {
     // A new boot's comes before the report that makes it a candidate.
     if (registered_) warmth_gauge_.tell(way);
     feed_.send_report(report_, way, all);
+    if (feed_.state().version() >= kThirdClusterVersion) strain_gauge_.tell(way);
     if (all && registered_) room_gauge_.tell(way);
     if (all) answer_forgetting(way);
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
@@ -714,6 +716,7 @@ class Storage final : public Actor, private Feed::Listener {
   HeldDisk held_disk_;
   PageStore page_store_;
   Intake intake_;
+  StrainGauge strain_gauge_{env_, intake_};
   Context context_;
   Anchor anchor_;
   Witness witness_{env_};

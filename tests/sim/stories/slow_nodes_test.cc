@@ -1,4 +1,5 @@
 // A node that is slower than its peers loses its duties, and nothing else moves any.
+#include "server/sequencer/health/strains.h"
 #include "sim/stories/load.h"
 #include "sim/stories/story.h"
 
@@ -221,6 +222,62 @@ TEST_P(MostRelaysSlow, EnginesFindTheOneThatIsNot) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MostRelaysSlow, testing::Range<uint64_t>(1, 7));
+
+class WeakStorage : public Story {
+ protected:
+  static constexpr size_t kFunctions = 300;
+
+  WeakStorage() : Story(options()) {
+    for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 40us);
+  }
+
+  static ClusterOptions options() {
+    ClusterOptions options = large_cluster(6, 0);
+    options.shards = 12;
+    options.turn_requests = 3;
+    return options;
+  }
+  static void set_cost(Host& host, Duration cost) {
+    host.options.cost_by_type = {{wire::ShardAppend::kType, cost}, {wire::Fetch::kType, cost}};
+  }
+
+  Load load{cluster};
+};
+
+// Its reports stay on time, since they don't wait behind the requests.
+TEST_F(WeakStorage, ALoopThatCarriesFarLessThanItsPeersLosesItsPrimaries) {
+  Host& weak = cluster.primary(0).host();
+  set_cost(weak, 180us);
+  const double with_primaries = load.measure_peak(700ms, kFunctions);
+  load.measure_peak(1200ms, kFunctions);
+  EXPECT_EQ(weak.metric("storage_primaries"), 0);
+  EXPECT_GT(load.measure_peak(300ms, kFunctions), 1.2 * with_primaries);
+}
+
+TEST_F(WeakStorage, LoopsThatAreAllFullKeepTheirs) {
+  for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 180us);
+  const auto epochs = [&] {
+    uint64_t sum = 0;
+    for (ShardId id = 0; id < cluster.state().shard_count(); ++id) sum += shard(id).epoch.value;
+    return sum;
+  };
+  const uint64_t first = epochs();
+  load.measure_peak(3s, kFunctions);
+  EXPECT_EQ(epochs(), first);
+}
+
+TEST(Strains, ALoopThatIsBehindBecauseItDoesMoreIsNotWeak) {
+  const AwakeClock clock(Time{});
+  Strains strains(clock);
+  const auto is_weak = [&](uint64_t node, uint64_t cost, uint8_t delayed_percent) {
+    return strains.note({make_address(Role::kStorage, node), BootId{1}, cost, delayed_percent});
+  };
+  EXPECT_FALSE(is_weak(1, 1000, 5));
+  EXPECT_FALSE(is_weak(2, 1000, 5));
+  EXPECT_FALSE(is_weak(3, 1500, 90));
+  EXPECT_FALSE(is_weak(3, 100, 5));
+  EXPECT_TRUE(is_weak(3, 500, 90));
+}
 
 class BusyHosts : public Story {
  protected:

@@ -98,6 +98,11 @@ void Progress::on_warmth(wire::Warmth warmth) {
   found->second.page_bytes = warmth.size_bytes;
 }
 
+void Progress::on_strain(const wire::Strain& strain) {
+  if (strain.boot == BootId{} || loop(strain.loop).boot != strain.boot) return;
+  if (strains_.note(strain)) delays_.note(strain.loop, Delays::kPeriod);
+}
+
 wire::ShardPages Progress::pages(ShardId shard, Address replica) const {
   const std::vector<wire::ShardPages>& all = loop(replica).pages;
   const auto found = std::ranges::find(all, shard, &wire::ShardPages::shard);

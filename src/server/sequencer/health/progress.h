@@ -11,6 +11,7 @@
 #include "server/sequencer/health/delays.h"
 #include "server/sequencer/health/grade.h"
 #include "server/sequencer/health/quorum.h"
+#include "server/sequencer/health/strains.h"
 #include "server/sequencer/placement/shard_weights.h"
 
 namespace metalog {
@@ -55,6 +56,7 @@ class Progress {
   void on_report(const wire::Report& report, Address relay);
   void on_room(wire::Room room);
   void on_warmth(wire::Warmth warmth);
+  void on_strain(const wire::Strain& strain);
   // Whether another replica has far more of the shard's tag pages. As a primary, this one would read its disk
   // several times as often.
   bool is_cold(ShardId shard, Address replica) const;
@@ -92,7 +94,7 @@ class Progress {
 
   Attendance& attendance() { return attendance_; }
   const Attendance& attendance() const { return attendance_; }
-  // How late each loop's reports come, and how far they trail the metalog.
+  // How late each loop's reports come, and how far they trail the metalog. A weak loop counts as late.
   const Delays& delays() const { return delays_; }
   // Moving a replica costs much more than moving a primary, so it waits longer for a load to pass.
   const ShardWeights& primary_weights() const { return primary_weights_; }
@@ -173,6 +175,7 @@ class Progress {
   const LoopProgress unheard_;
   Attendance attendance_{clock_};
   Delays delays_;
+  Strains strains_{clock_};
   ShardWeights primary_weights_{tip_, 5s, clock_.now()};
   ShardWeights replica_weights_{tip_, 5min, clock_.now()};
   boost::unordered_flat_map<Address, LoopProgress> loops_;
