@@ -113,3 +113,50 @@ A thread for writes had to gain 8%, so it isn't kept.
 
 ## The second cluster
 The question was whether the lead finds the steadiest sequencer on real hosts, and what frames and gateways gain by heeding slow machines less. The simulator has no hosts that steal time.
+Its hosts were as busy as the first's.
+
+### The lead goes to the steadiest sequencer
+The rule on [slow nodes](slow-nodes.md) wants a leader to be slower than both followers, by 25 ms at its worst. A leader whose mean round trip is 2 to 5 ms longer passes that, and costs a third of the steps, because every step waits for its machine about nine times.
+
+| option | verdict |
+| --- | --- |
+| Read the stolen time from the kernel. | It misses a noisy network, and the simulator has none. Not built. |
+| Let each sequencer lead for a while, and keep the best. | The hosts' noise moves within minutes, so the trials would never end. Not built. |
+| Compare the mean round trips. | The lead would go to the middle of three regions, and away from the engines. Not built. |
+| **Compare each round trip's mean less its shortest, as a third sequencer sees them.** | Built, for 12 storage nodes or more. It uses the timings that are sent anyway. |
+
+The first run without the rule gave 392k. The next, with it and otherwise the same settings, gave 592k. The lead moved once in each of five runs, always to the sequencer with the least stolen time, and then stayed for up to 150 s.
+I had feared that the load of leading would pass for jitter, but it added at most 0.5 ms. If it ever does, the lead goes round once, and then each sequencer waits a minute or more.
+
+The first version sent timings at once, past the frames. That took a step from 249 to 317 ms when the sequencers were short of packets (simulated), so the rule now subtracts the wait for a frame.
+
+### Frames and gateways
+These are means of 31 ratios for the frames, and of 15 for the gateways.
+
+| variant | gain |
+| --- | --- |
+| **reports get 24 frames** | **+4.8% ± 1.6** |
+| a role's round trip leaves its slower half out, so that slow racks don't widen the gaps of quick ones | +4.0% ± 1.3 alone, and +1.2% over 24 frames |
+| the leader and the engines get twice the frames | +2.0% over 24 frames |
+| a thread writes to the engine's clients | +2.2% over 24 frames |
+| engines always poll | +1.9% over 24 frames |
+| engines leave a gateway at 1.7, 1.4 or 1.15 times the median round trip, and five times sooner | +4% ± 3; +2% ± 3; +1% ± 3 |
+
+Only the first is kept. It costs 11% of a step when the sequencers are short of packets (simulated).
+
+### A weak storage node kept its primaries
+The hard case ran again, for 30 s each, with 80,000 functions and 5.4M held shipments.
+
+| | thousand steps/s | append p99, ms | the weakest storage node |
+| --- | --- | --- | --- |
+| 0.5.0 | 640 | 151 | lost its primaries |
+| this release | 386; 398 with eight times the memory for pages | 789; 914 | had 2; 8 |
+| without pages | 585, and 90 to 250 for its last 4 s | 629 | kept all 8 |
+
+**That was a regression.** The weak node deferred nearly every request, against one in twenty at the median, and served a third of the median's work. But requests now wait in a line of their own, so its reports were on time and it never looked slow.
+In a closed loop all functions then gather at its shards.
+
+Moving primaries off any loop with a line would bring back the failovers that floods used to cause. So each loop now tells the leader its work and the share of its requests that waited. It counts as slow if a third of them wait although most loops do more with ease. A hot shard's loop does more than the others, and in a flood all have lines.
+With one of six loops five times slower, the rate went from 56,000 steps a second to 92,000 (simulated). The node gets its primaries back after each probation, as any slow one does.
+
+Neither rule stores anything or changes what a move does, so trims, holds, erasures, restores, quotas and late attempts meet only the handovers and failovers that they met before. Both messages wait for cluster version 3. The random runs have both.

@@ -18,6 +18,7 @@ constexpr Duration kLeastGain = 1ms;
 constexpr Duration kShortestRest = 1min;
 constexpr Duration kLongestRest = 1h;
 
+// In a small cluster the sequencers share their machines with busier nodes.
 bool is_large(const State& state, const Tuning& tuning) {
   return std::cmp_greater_equal(std::ranges::count(state.members(), Role::kStorage, &Member::role),
                                 2 * tuning.gateways_from_relays);
@@ -56,7 +57,10 @@ bool JitterWatch::is_steadier(Address follower, Duration own_jitter) const {
     gains += view.jitters.at(env_.self) - view.jitters.at(follower);
     ++count;
   }
-  return count > 0 && gains / count > std::max(kLeastGain, own_jitter / 3);
+  // The leader's connections are busy, so on those a timing also waits for half a gap between frames, each
+  // way.
+  const Duration gap = env_.frames.round_trip(follower) / env_.tuning.frames_per_peer;
+  return count > 0 && gains / count - gap > std::max(kLeastGain, (own_jitter - gap) / 3);
 }
 
 void JitterWatch::judge(const std::map<Address, Duration>& own) {
@@ -81,10 +85,10 @@ void JitterWatch::poll() {
   period_ends_ = clock_.now() + kPeriod;
   const std::map<Address, Duration> own = take_jitters();
   const State& state = raft_.log().committed();
-  is_on_ = state.version() >= kThirdClusterVersion && is_large(state, env_.tuning);
-  if (is_on_ && raft_.serving()) return judge(own);
+  const bool is_on = state.version() >= kThirdClusterVersion && is_large(state, env_.tuning);
+  if (is_on && raft_.serving()) return judge(own);
   steadier_periods_.clear();
-  if (!is_on_ || !own.contains(raft_.leader())) return;
+  if (!is_on || !own.contains(raft_.leader())) return;
   Jitters jitters;
   for (const auto& [peer, jitter] : own) jitters.peers.push_back({peer, static_cast<uint32_t>(jitter / 1us)});
   env_.send(raft_.leader(), jitters);

@@ -27,8 +27,6 @@ class JitterWatch {
  public:
   JitterWatch(Env& env, const AwakeClock& clock, raft::Raft& raft) : env_(env), clock_(clock), raft_(raft) {}
 
-  // As of the last period. In a small cluster the sequencers share their machines with busier nodes.
-  bool is_on() const { return is_on_; }
   void note(Address peer, Duration round_trip);
   void on_jitters(Address from, const Jitters& jitters);
   void poll();
@@ -51,7 +49,6 @@ class JitterWatch {
   Env& env_;
   const AwakeClock& clock_;
   raft::Raft& raft_;
-  bool is_on_ = false;
   std::map<Address, Samples> samples_;
   Time period_ends_{};
 

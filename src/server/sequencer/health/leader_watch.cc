@@ -7,12 +7,6 @@ constexpr Duration kTimingInterval = 10ms;
 
 }  // namespace
 
-// The wait for one of the leader's frames would count as its jitter.
-void LeaderWatch::send(Address sequencer, const auto& timing) {
-  env_.send(sequencer, timing);
-  if (jitter_watch_.is_on()) env_.frames.hurry(sequencer);
-}
-
 bool LeaderWatch::receive(Address from, const Message& message) {
   if (role_of(from) != Role::kSequencer) return false;
   if (const auto reply = message.as<TimingReply>()) {
@@ -23,7 +17,7 @@ bool LeaderWatch::receive(Address from, const Message& message) {
   if (const auto jitters = message.as<Jitters>()) return jitter_watch_.on_jitters(from, *jitters), true;
   const auto timing = message.as<Timing>();
   if (!timing) return false;
-  send(from, TimingReply{timing->sent});
+  env_.send(from, TimingReply{timing->sent});
   std::erase(critics_, from);
   if (raft_.serving() && timing->slow_in == raft_.log().term()) critics_.push_back(from);
   return true;
@@ -64,7 +58,7 @@ Time LeaderWatch::poll() {
   for (const Address sequencer : raft_.sequencers()) {
     if (sequencer == env_.self) continue;
     const bool complains = sequencer == leader_ && slow_ && !excused_;
-    send(sequencer, Timing{wire::Timestamp::of(env_.now), complains ? raft_.log().term() : Term()});
+    env_.send(sequencer, Timing{wire::Timestamp::of(env_.now), complains ? raft_.log().term() : Term()});
   }
   return time_at_ = clock_.now() + kTimingInterval;
 }

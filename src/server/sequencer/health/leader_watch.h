@@ -30,7 +30,6 @@ class LeaderWatch {
   Time poll();
 
  private:
-  void send(Address sequencer, const auto& timing);
   void judge();
   void pass_the_lead();
   bool is_slow(Address sequencer) const;
