@@ -2201,3 +2201,25 @@ since the same request can never succeed.
 **Fix:** [`old/NAME` records a false one](../which-path.md#what-is-left). That entry also proves what can't be fixed.
 
 **Test:** `test_a_workflow_that_was_told_false_halts_if_only_the_new_path_fits_later` in tests/sdk/test_workflow_replays.py.
+
+## own-signal-stalls-a-closed-workflow
+
+**A workflow with closed signals that signalled itself was retried for good**
+
+**Found by:** Random programs that closed their signals.
+
+**Cause:** Only an append to another workflow expected `ended`. A signal to oneself goes out with the history's condition.
+
+**Fix:** That append expects it too, and the signal gives false. The other records of its batch are appended again.
+
+**Test:** The two with `own_signal` in tests/sdk/test_closed_signals.py.
+
+## inner-pause-outlasts-the-call
+
+**An inner step's `RetryAfter` held its process past the call's timeout**
+
+**Cause:** The outer step's function is under way meanwhile, so the run didn't suspend. Each timeout added a twin that waited as well.
+
+**Fix:** The run suspends just before the call's timeout. A shorter pause still holds the process.
+
+**Test:** `test_an_inner_steps_pause_holds_its_process_for_less_than_a_timeout`.

@@ -1,7 +1,7 @@
 """A workflow whose signals are closed takes each signal that it has accepted, and refuses the others."""
 
 from metalog import workflow
-from workflow_stories import Stories, story
+from workflow_stories import CONCURRENT, Stories, story
 
 
 class ClosedSignals(Stories):
@@ -30,6 +30,16 @@ class ClosedSignals(Stories):
             self.call(id, "closing_till")
             self.assert_ends(id, result=0)
             self.assertFalse(workflow.close_signals(self.client, id))
+
+    @story()
+    def test_its_own_signal_is_refused_too(self, id):
+        self.begin_with(id, "closed_to_itself", False)
+        self.assert_ends(id, result=False)
+
+    @story(*CONCURRENT)
+    def test_a_sleep_in_one_batch_with_its_own_signal_still_ends(self, id):
+        self.begin_with(id, "closed_to_itself", True)
+        self.assert_ends(id, result=False)
 
     @story()
     def test_a_restarts_copy_is_closed_from_its_beginning(self, id):
