@@ -37,7 +37,9 @@ void run(Bytes input) {
     LaneValue& lane = merged.lanes[0].jobs;
     for (const OpenJob& job : lane.open) CHECK(lane.find(job.seq) == &job);
   }
-  CHECK(nlohmann::json::accept('{' + json_of_job({1, 1000, "items", "id", input}) + '}'));
+  std::string job = "{";
+  append_job(job, {1, 1000, "items", "id", input});
+  CHECK(nlohmann::json::accept(job + '}'));
 
   Timers timers({}, 0);
   LeaseTimes lease_times;
