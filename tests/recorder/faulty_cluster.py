@@ -407,6 +407,10 @@ def restore(c, rng, note):
     note(kind="restored", since=since, said=[done.returncode, (done.stdout + done.stderr)[-300:]])
     [n.start() for n in c.nodes if not n.process]
     shake(c, rng, note, c.of("storage"))
+    resume_functions(c)
+
+
+def resume_functions(c):
     for _ in range(4 * (c.shape["flows"] or c.shape["limits"])):
         if c.cli("functions", "resume").returncode == 0:
             break

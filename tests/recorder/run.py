@@ -28,6 +28,7 @@ import log_calls
 import object_calls
 import scenes
 import slow_proxy
+import standby
 import workflow_calls
 from log_calls import Caller
 from model import lines_of
@@ -135,6 +136,7 @@ def draw_shape(rng, overrides):
             continuous=rng.random() < 0.4,
             versions=rng.random() < 0.5,
             places=rng.choice([4, 24]),
+            standby=rng.random() < 0.6,
         )
         | overrides
         | dict(set=settings | overrides.get("set", {}))
@@ -243,6 +245,16 @@ def back_up(c, rng, note, end, made):
                 text=f"after a backup that ended with {status}: {check.stderr[-300:]}",
             )
         time.sleep(rng.choice([0.2, 1, 3]))
+
+
+def search_standby(c, site, note):
+    if (done := site.catch_up(60)).returncode:
+        return [("P35", "the standby doesn't catch up: " + done.stderr[-300:])]
+    folders, end = [f"{site.dir}/{n.name}" for n in c.of("storage")], time.monotonic() + 60
+    while (found := log_calls.search(c, folders, erased_secrets(c, 1e18))) and time.monotonic() < end:
+        time.sleep(0.5)
+    note(op="search", where="backup", final=True, found=found)
+    return []
 
 
 def restore_points(c, seed, shared, first, rng, note):
@@ -396,6 +408,7 @@ def run(folder, seed, shape, seconds):
         skip=multiprocessing.RawArray("i", 64),
     )
     jobs, bench, made, servers = [], None, [], None
+    site = shape["continuous"] and shape["standby"] and standby.Standby(c)
     try:
         if not c.healthy(30):
             raise RuntimeError(f"the cluster didn't start: {c.exits[:1]} {c.cli('status', '--check').stderr}")
@@ -460,6 +473,8 @@ def run(folder, seed, shape, seconds):
             time.sleep(rng.choice([0.2, 1, 2]))
             if shape.get("only") != ["none"]:
                 faulty_cluster.one_fault(c, rng, note)
+            if site:
+                rng.choice([site.restart, site.restart, partial(site.hand_over, rng, note)])()
             if c.releases != [faulty_cluster.BIN]:
                 is_time = time.monotonic() > end - seconds / 3
                 (faulty_cluster.finalize if is_time else faulty_cluster.roll)(c, rng, note)
@@ -536,6 +551,9 @@ def run(folder, seed, shape, seconds):
                         ),
                     )
             problems = problems or catch_up()
+            if site and not problems:
+                problems = search_standby(c, site, note)
+            site and site.stop()
             if shape["cleanup"] and shape["ids"] < 10 and not problems:
                 problems = clean_up(c, seed, shared, first, catch_up)
             [job.kill() for job in jobs]
@@ -547,6 +565,7 @@ def run(folder, seed, shape, seconds):
                 problems = problems or restore_points(c, seed, shared, first, rng, note)
     finally:
         servers and servers.close()
+        site and site.stop()
         [job.kill() for job in jobs]
         bench and bench.kill()
         c.close()
