@@ -146,6 +146,14 @@ TEST_F(Weights, NobodyIsARiserOnANewLoop) {
   }
 }
 
+TEST_F(Weights, ATenantThatTakesAnothersPlaceIsNoRiser) {
+  run(20s, 100);
+  run(500ms, 0, 1, 60);
+  EXPECT_FALSE(shares.is_riser(TenantId{1}));
+  run(200ms, 0, 1, 200);
+  EXPECT_TRUE(shares.is_riser(TenantId{1}));
+}
+
 TEST_F(Weights, ATenantThatWasMarkedFromItsStartBecomesSteadyAllTheSame) {
   run(5s, 30, 1, 70);
   EXPECT_FALSE(shares.is_riser(TenantId{1}));

@@ -86,13 +86,15 @@ bool TenantShares::is_above_its_rate(const Share& share) const {
 
 // When a loop takes a shard over, all tenants' rates rise, and when a flood ends, all the others' parts do.
 // So a riser must exceed both. Marks have no say in that: a riser is marked sooner, and would stay one.
+// And one that only takes the place of another makes the loop no busier than it has been.
 void TenantShares::weigh(const Work& sum) {
   const double negligible = kClaimantsPart / 2 / static_cast<double>(active_ + 1);
+  const bool is_busier = sum.recent / 2 > sum.all / periods_;
   claimants_ = 0;
   for (auto& [tenant, share] : shares_) {
     const double part = share.work.lately / sum.lately;
     const double all = sum.all + (share.is_active ? 0 : share.work.all);
-    share.is_riser = part > kTimesTheUsual * share.work.all / all && is_above_its_rate(share);
+    share.is_riser = is_busier && part > kTimesTheUsual * share.work.all / all && is_above_its_rate(share);
     share.weight =
         std::max(share.work.all - kCostOfAMark * share.marked, 0.0) / (all + kPeriodsToEarn * sum.lately);
     claimants_ +=
