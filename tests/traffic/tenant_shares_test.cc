@@ -150,8 +150,8 @@ TEST_F(Weights, ATenantThatTakesAnothersPlaceIsNoRiser) {
   run(20s, 100);
   run(500ms, 0, 1, 60);
   EXPECT_FALSE(shares.is_riser(TenantId{1}));
-  run(200ms, 0, 1, 200);
-  EXPECT_TRUE(shares.is_riser(TenantId{1}));
+  run(200ms, 10, 1, 60);
+  EXPECT_TRUE(shares.is_riser(TenantId{1})) << "but it is beside one that it may be starving";
 }
 
 TEST_F(Weights, ATenantThatWasMarkedFromItsStartBecomesSteadyAllTheSame) {

@@ -15,6 +15,7 @@ constexpr Duration kActiveFor = 2s;
 constexpr Duration kForgottenAfter = 5 * kMemory;
 constexpr double kClaimantsPart = 0.125;
 constexpr double kTimesTheUsual = 1.5;
+constexpr double kPartOfOneThatHasLeft = 1.0 / 32;
 // Of the mean. So a rival is spared once it gets a quarter less, and chance spares none of a tenant's
 // equal engines.
 constexpr double kHeavyTenant = 5.0 / 6;
@@ -71,7 +72,7 @@ void TenantShares::review() {
     active_ += share.is_active ? 1 : 0;
     sum.recent += share.work.recent;
     sum.lately += share.work.lately;
-    sum.all += share.is_active ? share.work.all : 0;
+    sum.all += is_present(share) ? share.work.all : 0;
   }
   weigh(sum);
   find_heavy(sum);
@@ -80,21 +81,24 @@ void TenantShares::review() {
   review_at_ = env_.now + kPeriod;
 }
 
+// The past of one that has left counts for nothing, or whoever takes its place would be held back for it.
+bool TenantShares::is_present(const Share& share) const {
+  return share.work.recent > kPartOfOneThatHasLeft * share.work.all / periods_;
+}
+
 bool TenantShares::is_above_its_rate(const Share& share) const {
   return share.work.lately > kTimesTheUsual * share.work.all / periods_;
 }
 
 // When a loop takes a shard over, all tenants' rates rise, and when a flood ends, all the others' parts do.
 // So a riser must exceed both. Marks have no say in that: a riser is marked sooner, and would stay one.
-// And one that only takes the place of another makes the loop no busier than it has been.
 void TenantShares::weigh(const Work& sum) {
   const double negligible = kClaimantsPart / 2 / static_cast<double>(active_ + 1);
-  const bool is_busier = sum.recent / 2 > sum.all / periods_;
   claimants_ = 0;
   for (auto& [tenant, share] : shares_) {
     const double part = share.work.lately / sum.lately;
-    const double all = sum.all + (share.is_active ? 0 : share.work.all);
-    share.is_riser = is_busier && part > kTimesTheUsual * share.work.all / all && is_above_its_rate(share);
+    const double all = sum.all + (is_present(share) ? 0 : share.work.all);
+    share.is_riser = part > kTimesTheUsual * share.work.all / all && is_above_its_rate(share);
     share.weight =
         std::max(share.work.all - kCostOfAMark * share.marked, 0.0) / (all + kPeriodsToEarn * sum.lately);
     claimants_ +=

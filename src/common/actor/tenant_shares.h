@@ -83,6 +83,7 @@ class TenantShares {
   [[gnu::noinline]] void turn_to(TenantId tenant);
   [[gnu::noinline]] void review();
   void age(Share& share, double kept) const;
+  bool is_present(const Share& share) const;
   bool is_above_its_rate(const Share& share) const;
   void weigh(const Work& sum);
   void find_heavy(const Work& sum);
