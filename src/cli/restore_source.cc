@@ -131,7 +131,7 @@ class BucketSource final : public RestoreSource {
     const auto show = [&](uint64_t done, uint64_t total) {
       line.show(done, total, text(done, " objects read"));
     };
-    Result<backup::Manifest> manifest = point_.download({folder, is_wanted, kDownloadThreads, show});
+    Result<backup::Manifest> manifest = point_.download({folder, is_wanted, show});
     if (!manifest) return manifest.failure();
     manifest_.shards = std::move(manifest->shards);
     manifest_.erased_tags = std::move(manifest->erased_tags);

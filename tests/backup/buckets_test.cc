@@ -5,6 +5,7 @@
 
 #include "backup/sim_bucket.h"
 #include "common/base/text.h"
+#include "server/backup/continuous/layout.h"
 #include "server/buckets/bucket_place.h"
 #include "server/buckets/folder_bucket.h"
 #include "server/buckets/s3_bucket.h"
@@ -44,6 +45,18 @@ TEST(Buckets, FolderKeepsTheContract) {
   expect_contract(*make_folder_bucket(folder));
   EXPECT_TRUE(std::filesystem::is_empty(folder / "drafts"));
   std::filesystem::remove_all(folder);
+}
+
+TEST(Buckets, GivesTheLastPagesOfErasuresWithoutListingAll) {
+  sim::SimBucket bucket(1);
+  const backup::Life life{.number = 1, .id = 1};
+  constexpr uint64_t kPages = 2 * Bucket::kMostListed;
+  for (uint64_t first = 1; first <= kPages; ++first)
+    ASSERT_TRUE(put_page(bucket, life, {first, {}, {}, {{}}}));
+  EXPECT_EQ(listed_through(*read_pages(bucket, life, 0), 0), kPages);
+  bucket.reads = 0;
+  EXPECT_EQ(listed_through(*read_pages(bucket, life, kPages - 2), kPages - 2), kPages);
+  EXPECT_EQ(bucket.reads, 3);
 }
 
 // Gives these answers in turn.

@@ -660,6 +660,7 @@ class RandomRun : BucketRig {
     begin();
     ClusterOptions shape = cluster.options();
     shape.storage_nodes = 3 + random_.below(2);
+    shape.loops = 1 + random_.below(2);
     shape.has_backup = false;
     SimStandby standby(*this, shape);
     for (size_t round = 0; round < 30 && !testing::Test::HasFailure(); ++round) {

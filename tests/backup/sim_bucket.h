@@ -28,6 +28,7 @@ class SimBucket final : public backup::Bucket {
   Status remove(const std::string& key) override;
   Result<std::vector<std::string>> list(const std::string& folder, const std::string& after,
                                         size_t limit) override;
+  size_t reads_ahead() const override { return 0; }
 
   // Ends the faults, and lets the late changes happen.
   void heal();

@@ -31,7 +31,7 @@ class Standby : public testing::Test, public BucketRig {
     return goal ? *goal : backup::Goal();
   }
 
-  SimStandby standby{*this, {.storage_nodes = 4, .shards = 4}};
+  SimStandby standby{*this, {.storage_nodes = 4, .shards = cluster.options().shards}};
 };
 
 TEST_F(Standby, PlannedHandoverLosesNothing) {
@@ -222,6 +222,20 @@ TEST_F(Standby, CopiesAnewAfterItsDiskIsDamaged) {
   EXPECT_THAT(standby.flaws, Contains(HasSubstr("damaged")));
   append("orders", 3);
   ASSERT_TRUE(standby.catch_up());
+  expect_exact_promotion(false);
+}
+
+class StandbyOfManyStreams : public Standby {
+ protected:
+  StandbyOfManyStreams() : Standby({.storage_nodes = 12, .shards = 12, .has_backup = true}) {}
+};
+
+TEST_F(StandbyOfManyStreams, ReadsThemLessOftenAndStillSeesAHandover) {
+  const uint64_t reads = bucket.reads;
+  standby.run_for(100 * continuous.interval);
+  const uint64_t reads_of_a_host = (bucket.reads - reads) / standby.machines.size();
+  EXPECT_LT(reads_of_a_host, 100 * 12);
+  append("orders", 3);
   expect_exact_promotion(false);
 }
 

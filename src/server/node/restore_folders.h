@@ -29,7 +29,6 @@ Status make_owned_folders(const std::filesystem::path& path);
 Status take_parents_owner(const std::filesystem::path& path);
 // For the download of a point, within that folder. What an interrupted restore has left there is deleted.
 inline constexpr const char* kDownloadFolder = "metalog-download";
-inline constexpr size_t kDownloadThreads = 16;
 Result<std::unique_ptr<RealDisk>> empty_download_folder(const std::string& scratch);
 // Takes a stopped node's folder, and makes it if need be.
 Result<Fd> lock_node(const Config& config, const NodeConfig& node);

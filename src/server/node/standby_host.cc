@@ -153,8 +153,7 @@ class StandbyHost {
       auto folder = empty_download_folder(folders.scratch_folder());
       if (!folder) return folder.failure();
       download = std::move(*folder);
-      auto fetched = point.download(
-          {download.get(), std::bind_front(&FolderRestore::needs, &folders), kDownloadThreads});
+      auto fetched = point.download({download.get(), std::bind_front(&FolderRestore::needs, &folders)});
       if (!fetched) return fetched.failure();
       manifest.shards = std::move(fetched->shards);
       manifest.erased_tags = std::move(fetched->erased_tags);

@@ -34,6 +34,8 @@ class Bucket {
   // The first `limit` names in the folder that follow `after`, in order. It has fewer only if no more follow.
   virtual Result<std::vector<std::string>> list(const std::string& folder, const std::string& after,
                                                 size_t limit) = 0;
+  // How many reads are worth having under way beside the awaited one, each on a thread of its own.
+  virtual size_t reads_ahead() const { return 16; }
   // Makes the calls that are under way, and all later ones, fail soon.
   virtual void cancel() {}
 };

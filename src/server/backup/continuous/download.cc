@@ -175,11 +175,11 @@ class Download {
 
   Status read_objects(uint32_t stream) {
     const WholePoint::Part& part = point_.parts[stream];
-    const auto launch = options_.threads > 0 ? std::launch::async : std::launch::deferred;
+    const auto launch = bucket_.reads_ahead() > 0 ? std::launch::async : std::launch::deferred;
     std::deque<std::future<Result<Object>>> ahead;
     for (uint64_t next = part.based.needed.first_object; next <= part.last_object || !ahead.empty();
          ahead.pop_front()) {
-      for (; next <= part.last_object && ahead.size() <= options_.threads; ++next)
+      for (; next <= part.last_object && ahead.size() <= bucket_.reads_ahead(); ++next)
         ahead.push_back(std::async(launch, &Download::read_wanted, this, stream, next));
       const auto add = [this](const Chunk& chunk) { return shards_.at(chunk.shard).add(chunk); };
       if (Status status = take(stream, ahead.front().get(), add); !status) return status;

@@ -3,6 +3,8 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cerrno>
 #include <charconv>
+#include <deque>
+#include <future>
 #include <iomanip>
 
 #include "common/actor/file_format.h"
@@ -146,12 +148,27 @@ Result<ErasurePage> read_page(Bucket& bucket, const Life& life, uint64_t first) 
 }
 
 Result<std::vector<ErasurePage>> read_pages(Bucket& bucket, const Life& life, uint64_t known) {
-  const auto names = list_all(bucket, life.erasures_folder());
-  if (!names) return names.failure();
+  std::deque<uint64_t> listed;
+  std::optional<std::string> after = "";
+  std::deque<std::future<Result<ErasurePage>>> ahead;
+  const auto launch = bucket.reads_ahead() > 0 ? std::launch::async : std::launch::deferred;
   std::vector<ErasurePage> pages;
-  for (const std::string& name : *names) {
-    if (!number_in(name)) continue;
-    Result<ErasurePage> page = read_page(bucket, life, *number_in(name));
+  // Steady erasures leave a hundred thousand pages in a day, and most callers need only the last few.
+  while (after || !listed.empty() || !ahead.empty()) {
+    if (after && listed.empty()) {
+      const auto names = bucket.list(life.erasures_folder(), *after, Bucket::kMostListed);
+      if (!names) return names.failure();
+      after = names->size() == Bucket::kMostListed ? std::optional(names->back()) : std::nullopt;
+      for (const std::string& name : *names) {
+        if (number_in(name)) listed.push_back(*number_in(name));
+      }
+    }
+    for (; !listed.empty() && ahead.size() <= std::min(pages.size(), bucket.reads_ahead());
+         listed.pop_front())
+      ahead.push_back(std::async(launch, read_page, std::ref(bucket), std::cref(life), listed.front()));
+    if (ahead.empty()) continue;
+    Result<ErasurePage> page = ahead.front().get();
+    ahead.pop_front();
     if (!page && !is_missing_or_damaged(page.failure())) return page.failure();
     if (!page) continue;
     pages.push_back(std::move(*page));

@@ -25,7 +25,6 @@ struct PointChoice {
 struct DownloadOptions {
   Disk* folder = nullptr;  // Without one, the shards are only checked.
   std::function<bool(ShardId)> is_wanted;
-  size_t threads = 0;                                              // So many objects are read ahead.
   std::function<void(uint64_t done, uint64_t total)> on_progress;  // In objects.
 };
 

@@ -7,6 +7,10 @@ namespace metalog::backup {
 namespace {
 
 constexpr int kTicksInAnInterval = 100;
+// A search for a point lists each stream, and stores charge much for lists. So many streams are searched less
+// often, which loses nothing: a promotion takes the bucket's newest point.
+constexpr uint32_t kStreamsInAnInterval = 3;
+constexpr uint32_t kLongestSearchPause = 10;  // In intervals.
 constexpr size_t kMaxMarks = 64;
 
 struct Sighting {
@@ -102,10 +106,19 @@ class Follower final : public Actor {
 
   void start_looking() {
     look_at_ = env_.now + options_.interval;
+    if (env_.now < search_at_) return look_at_handover();
     looking_.start([&bucket = options_.bucket, &site = options_.site,
                     own = report_.position] { return look(bucket, site, own); },
                    [this, began = env_.now, has_had_all = marks_.empty()](const Sighting& sighting) {
                      on_sighting(sighting, began, has_had_all);
+                   });
+  }
+
+  void look_at_handover() {
+    looking_.start([&bucket = options_.bucket, restore = goal_->point.life.restore,
+                    known = goal_->step] { return newest_step(bucket, restore, known); },
+                   [this](const HandoverStep& step) {
+                     if (step.stops_log()) look_at_ = search_at_ = env_.now;
                    });
   }
 
@@ -128,6 +141,9 @@ class Follower final : public Actor {
       return;
     }
     offered_ = sighting.point;
+    if (is_goal && !goal_->step.stops_log())
+      search_at_ = began + std::min(offered_->life.streams / kStreamsInAnInterval, kLongestSearchPause) *
+                               options_.interval;
     options_.supply.offer(offered_);
     if (marks_.size() == kMaxMarks) marks_.pop_back();
     marks_.push_back({Position::of(offered_->state), is_goal ? std::optional(began) : std::nullopt});
@@ -169,6 +185,7 @@ class Follower final : public Actor {
   const FollowerOptions options_;
   Task looking_{env_};
   Time look_at_{};
+  Time search_at_{};  // For a newer point.
   std::shared_ptr<const Goal> goal_;
   std::shared_ptr<const WholePoint> offered_;
   std::map<uint32_t, Task> fetching_;  // By stream.
