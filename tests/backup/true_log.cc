@@ -68,7 +68,8 @@ SeqNum expect_tag(Client& client, const std::string& tag, const std::vector<SeqN
     const TrueLog::Record& record = records.at(seq);
     if (record.tag != tag || !record.erased) continue;
     after = seq;
-    EXPECT_EQ(client.read(tag, seq - 1).error, ErrorCode::kTrimmed);
+    const Answer refused = client.read(tag, seq - 1);
+    EXPECT_EQ(refused.error, ErrorCode::kTrimmed) << seq << ": " << refused;
   }
   expect_records(client.read(tag, after), {std::ranges::upper_bound(kept, after), kept.end()}, records);
   return kept.empty() ? marker : kept.back();

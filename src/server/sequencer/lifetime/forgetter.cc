@@ -56,7 +56,7 @@ bool Forgetter::waits_for(ShardId id) const {
 
 void Forgetter::poll() {
   const State& tip = raft_.tip();
-  if (!tip.is_forgetting()) return;
+  if (!tip.is_forgetting() || tip.handover().stops_log) return;
   for (ShardId id = 0; id < tip.shard_count(); ++id) {
     if (waits_for(id)) return;
   }
