@@ -87,6 +87,7 @@ All are measured on four cores of a busy machine, with SeaweedFS on loopback.
 **The cost at the peak isn't measured.** The threads' share above is close to the tenth that is allowed, and a step costs the rest far less at the peak. So it may be missed where the cores are the limit.
 
 ## Left to do
+- An erasure spares a held copy by a digest of its ID and data, since a copy has lost its place in the log. So it also spares an older record with the same bytes, which only a restore can bring back (seed 12413 of the random runs, simulated). A log's entries don't show their numbers. The purge would have to find such records through the home shard's index, and tell the shards of their links.
 - Measure that on a quiet machine: `bench/machine/backup.py cost disaster --store-cores 4 --up "--cores 24" --bench "--threads 8 --trim 3 --functions 16000"`. If it is too high, first have the copier take cuts in batches, and find a cheaper checksum than MD5 that stores verify.
 - Compression, which needs a new version of the objects.
 - No test has used AWS itself, or any credentials but static keys.
