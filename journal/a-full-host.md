@@ -23,10 +23,10 @@ Any further work then comes out of the thread that has the least to spare, which
 ## The design
 | rule | replaces |
 | --- | --- |
-| A loaded loop that waits for its core for over a sixth of the time lengthens its pauses, to 2 ms at most. Sequencers don't. | nothing |
+| In a flood, a loop that waits for its core for over a sixth of the time lengthens its pauses, to 2 ms at most. | nothing |
 | While the loop waits for its core, a riser gets its part for each 2 ms, and no extra turns. A steady tenant's part grows with a turn that takes longer than that. | parts by the turn alone |
 | Where a tenant has a line of its own, it may wait three times as long before it is marked. That is storage's intake, and an engine's sockets. | one limit for all waits |
-| A riser is judged only against what the loop has seen, so a new loop has none. | the second of no work in a new loop's past |
+| A riser is judged only against what the loop has seen of the tenants that are there. So a new loop has none, and nor does a tenant that takes another's place make one. | the second of no work in a new loop's past |
 | Background work keeps a quarter of the loop's time, and includes the readings before removals. One reading serves the removals of the next second. | a tenth, and unpaced readings |
 
 None of this has a format, or changes anything but when a request is served. So trims, holds, erasures, restores, upgrades, quotas and late attempts meet it as they meet [the scheduler](one-scheduler.md#how-it-meets-the-rest).
@@ -44,11 +44,13 @@ Each column is one drill without its restarts, on that machine, at one rate (mea
 | the flood's own steps a second | 127,000 | 110,000 | 95,000 |
 
 With the pauses a storage loop took 550 turns a second and 40% of a core, and the largest generator kept 50 to 60% all through the flood. **They cost latency on a full host:** a calm append took 12 ms in the engine, against 5 to 7.
-So the pauses now follow the wait for a core, and a host with cores to spare has none.
+So the pauses come only in a flood, and only while the loop waits for its core.
 
 These were wrong turns:
 
 - **Holding back whoever is over its weight is a trap.** The first form did that, and a whole drill cost 83. The largest tenant had a backlog after the first restart, was marked as a riser on the new loop, lost its weight, and was then held to a quarter of its rate for 140 s. Only risers are held back now, and time alone ends a rise.
+- **Longer pauses whenever a loop waits for its core** cost a closed loop of 4,000 functions 40% of its rate: 129,000 to 160,000 steps a second against 221,000 to 285,000, in five runs each by turns on four busy cores. They would also have lowered the drill's peak, and so its load.
+- **No risers while a loop does less than it used to** frees a flood just when it starves the others.
 - **Nagle's algorithm in the client** saved nothing. An engine on a full host already gets nine requests with each write.
 - **The kernel's priorities and slices** did less than sleeping did.
 

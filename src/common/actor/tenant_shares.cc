@@ -122,11 +122,11 @@ void TenantShares::find_heavy(const Work& sum) {
     mean += share.work.recent / sum.recent * share.work.recent / share.weight;
     risen += share.is_riser ? share.work.lately / sum.lately : 0;
   }
-  const bool has_flood = risen > kClaimantsPart;
+  has_flood_ = risen > kClaimantsPart;
   for (auto& [tenant, share] : shares_) {
     const bool is_steady =
         !is_above_its_rate(share) && share.work.lately / sum.lately <= kTimesTheUsual * share.weight;
-    share.is_heavy = share.work.recent / share.weight >= kHeavyTenant * mean && !(has_flood && is_steady);
+    share.is_heavy = share.work.recent / share.weight >= kHeavyTenant * mean && !(has_flood_ && is_steady);
   }
 }
 

@@ -49,6 +49,8 @@ class TenantShares {
   bool is_heavy(TenantId tenant) const;
   // Whether it brings far more than it did in the last minute.
   bool is_riser(TenantId tenant) const;
+  // Whether risers bring much of the work.
+  bool has_flood() const { return has_flood_; }
   bool has_several_tenants() const { return active_ > 1; }
 
  private:
@@ -92,6 +94,7 @@ class TenantShares {
   std::map<TenantId, Share> shares_;
   Share* latest_ = nullptr;
   TenantId latest_tenant_{};
+  bool has_flood_ = false;
   size_t active_ = 0;
   size_t claimants_ = 0;  // Of the eighth.
   double periods_ = 0;    // The reviews, which fade as `Work::all` does.

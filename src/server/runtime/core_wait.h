@@ -1,8 +1,8 @@
-// Lengthens a loop's pauses while it has to wait for its core. journal/a-full-host.md has the measurements.
+// Longer pauses for a loop that waits for its core in a flood. journal/a-full-host.md has the measurements.
 //
 // A turn has a cost of its own, so a loop uses whatever time it gets on more and smaller turns. On a full
 // host it takes that time from the other loops and from the functions. If it sleeps instead, all of them get
-// by.
+// by. Without a flood that would only slow down callers who wait for their answers.
 #pragma once
 
 #include <algorithm>
