@@ -74,20 +74,38 @@ Twelve rules were taken out in turn. The tests noticed six. The other six each g
 
 A model that wrote none of it followed the manual on three hosts, and made about 150 restores amid erasures, kills and damage. No erased data came back. It found that a damaged page of erasures went unnoticed until the next sweep, while every restore was refused. So the upkeep now reads the unswept pages too.
 
+A second model followed the runbook against SeaweedFS, with restores to several points across two histories, and brought no erased data back. The objects' fuzzer then ran a million inputs with no find.
+
 ## Figures
-All are measured on four cores of a busy machine, with SeaweedFS on loopback.
+These are measured on a quiet machine of 32 cores. A SeaweedFS on loopback had four of them, and kept its data in memory. The cluster and the load shared the other 28.
+
+```sh
+bench/machine/backup.py cost disaster --store-cores 4 --up "--cores 24" --bench "--threads 8 --trim 3 --functions 16000"
+```
 
 | what | result |
 | --- | --- |
-| Lost with the whole cluster, at 5,000 steps a second with holds, trims and erasures, and a storage node killed 2 s before | At most 1.5 and 1.6 s, in two runs of `bench/machine/backup.py disaster`. The 23,293 and 2,580 records that were compared were equal. |
-| The lag at that rate | 0.4 to 1.4 s |
-| CPU at 40,000 steps a second, in one run | 5.4 µs a step in the backup's threads, beside 56 µs in all others. The loop took 3.0, mostly to wake for each cut, and the jobs 2.3, of which MD5 was the largest part. |
+| Lost with the whole cluster, at 100,000 steps a second with holds, trims and erasures, and a storage node killed 2 s before | At most 2.15 and 2.19 s, in two runs. The 139,001 and 136,250 records that were compared were equal. |
+| The peak without the backup | 938,000, 1,008,000 and 1,021,000 steps a second, with an append p99 of 16 to 17 ms |
+| With it, by turns | 870,000, 878,000 and 913,000, which is 0.87 times, with 17 to 20 ms. The worst lags were 9.4, 6.3 and 1.5 s. |
 | An idle cluster | 0.1% of a core on each storage node, and no write (the latter simulated) |
 
-**The cost at the peak isn't measured.** The threads' share above is close to the tenth that is allowed, and a step costs the rest far less at the peak. So it may be missed where the cores are the limit.
+## Where the time goes
+At the peak 26 of the 28 cores are busy, so the backup costs what it computes. One run gave these µs for a step, from the threads' shares:
+
+| threads | without | with | what they do for the backup |
+| --- | --- | --- | --- |
+| jobs | 0.7 | 2.1 | MD5, the tags' hashes, and five copies of each byte |
+| storage loops | 6.0 | 6.9 | They copy batches out of cold memory. |
+| the copiers' loops | | 0.4 | They wake for each cut, and copy each batch twice. |
+| the S3 library | | 0.35 | It copies and sends. |
+| engines | 4.1 | 4.4 | Nothing. They only share caches and cores' siblings with the rest, the store included. |
+
+The limit is one checksum and one send of a step's 345 bytes: 0.5 µs for MD5 at 710 MB/s, and about 0.2 for the send. The store used 3.8 of its 4 cores, so it had no room to catch up after a late start.
+
+An object is now encoded in one pass, and its filter takes only the tags' cheap hash. MD5 stays, at about two fifths of what is left. SeaweedFS 4.18 stored an object with a wrong CRC32, CRC32C, CRC64, SHA-1 or SHA-256, signed or not, and refused only a wrong MD5 (measured). A damaged put would otherwise show only at a restore.
 
 ## Left to do
 - An erasure spares a held copy by a digest of its ID and data, since a copy has lost its place in the log. So it also spares an older record with the same bytes, which only a restore can bring back (seed 12413 of the random runs, simulated). A log's entries don't show their numbers. The purge would have to find such records through the home shard's index, and tell the shards of their links.
-- Measure that on a quiet machine: `bench/machine/backup.py cost disaster --store-cores 4 --up "--cores 24" --bench "--threads 8 --trim 3 --functions 16000"`. If it is too high, first have the copier take cuts in batches, and find a cheaper checksum than MD5 that stores verify.
 - Compression, which needs a new version of the objects.
 - No test has used AWS itself, or any credentials but static keys.

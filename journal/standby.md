@@ -39,10 +39,26 @@ A handover with no loss is still a restore: functions are paused, and a workflow
 | quotas | A point has them. |
 | late attempts | A client's attempt that the old site never ordered has an unknown outcome, and its retry at the new site makes one record. |
 
+## What it costs, and how long it takes
+A search for a newer point lists every stream, which would cost $300 a month for each host with 24 streams (extrapolated). So many streams are searched less often, at most 10 s apart. In between, one GET a second looks for a handover.
+
+These are measured, one run each, with both sites and SeaweedFS on one machine of 32 cores, under 20,000 steps a second with every tag held. Each time counts from the start of `metalog promote`.
+
+| seconds | records | decided | folders ready | every shard has taken appends |
+| --- | --- | --- | --- | --- |
+| planned | 0.8M | 1.4 | 2.6 | 5.2 |
+| planned | 5.7M | 1.7 | 2.8 | 4.5 |
+| forced, after the old site was killed | 0.8M | 0.2 | 0.5 | 3.1 |
+| forced | 5.7M | 0.3 | 0.7 | 2.3 |
+
+Nearly all of it is waiting: a second for the copiers to look, one for the last point, one for the hosts to look, and then an ordinary start. Only that start grows with the log, by what a restart does.
+A distant bucket adds about six requests for each stream, three times in a row: 13 s with 24 streams at 30 ms (extrapolated). The command is `bench/machine/backup.py promote --depths 1 20 --rate 20000 --up "--cores 12" --bench "--threads 4 --functions 4000"`.
+
 ## Checks
 The random runs add a standby to the backup's faults. They kill its hosts and cut their power, ask and cancel, and then promote it under load, with or without force. The promoted cluster is compared with the true log.
 The first 1,200 seeds found two bugs (simulated). A trim that had waited for a forgetting was ordered after the stop. And with a `keep` of 100 ms, the old site expired the point that a forced promotion had chosen.
-Nine rules were taken out in turn, and a story fails for each. Two more have none: that a host takes no point after the asking, which only spares it a new copy, and that a loop's purge holds its next snapshot back.
+Later seeds found a forgetting that was ordered after the stop.
+Ten rules were taken out in turn, and a story fails for each. One more has none: that a host takes no point after the asking, which only spares it a new copy. Only random seeds show the two late trims.
 
 A model that wrote none of it then tried it on real processes. Steps were numbered by the bucket, and the metalog remembered the last number. So after a cancelled handover and a move to another bucket, the old site ignored a promotion. Steps now go on from the number in the newest point, and a decision is the metalog's last.
 One needless refusal is left. If all the old site's sequencers restart after its final point, clients that connect to it then get `restored` at the new site.

@@ -151,7 +151,8 @@ Status run_promote(const PromoteFlags& flags) {
     const Status cancelled = backup::cancel_handover(**bucket);
     if (!cancelled)
       return Failure{text("can't cancel in ", flags.place.url, ": ", cancelled.failure().message)};
-    std::cout << "No handover is under way. The old site goes on once it has seen that.\n";
+    std::cout << "No handover is under way. A site that has stopped for one goes on, unless its standby was "
+                 "promoted.\n";
     return {};
   }
   const Result<Target> target = target_of(flags);

@@ -253,13 +253,27 @@ TEST_F(StandbyWithAShortList, CatchesUpByWayOfThePointsThatListEachErasure) {
     cluster.run_for(1s);
   }
   ASSERT_GT(cluster.state().erasures().compacted(), 2);
-  // The purges trail the log.
-  for (SimStandby::Machine& machine : standby.machines)
-    machine.loops.front()->disk().options.max_latency = 100ms;
   ASSERT_TRUE(standby.catch_up());
   EXPECT_TRUE(standby.run_both_until([&] { return !standby.has_bytes("home of person"); }));
   EXPECT_THAT(standby.flaws, IsEmpty());
   expect_exact_promotion(false);
+}
+
+TEST_F(StandbyWithAShortList, DropsNoErasureThatASlowDiskHasYetToPurge) {
+  for (int person = 0; person < 6; ++person) note(text("person", person));
+  ASSERT_TRUE(standby.catch_up());
+  cluster.run_for(1s);
+  ASSERT_TRUE(standby.catch_up());
+  for (SimStandby::Machine& machine : standby.machines)
+    machine.loops.front()->disk().options.max_latency = 1s;
+  for (int person = 0; person < 6; ++person) {
+    client().erase_and_wait({text("person", person), client().tail()});
+    cluster.run_for(1s);
+    standby.run_for(300ms);
+  }
+  for (SimStandby::Machine& machine : standby.machines) machine.loops.front()->disk().options = {};
+  EXPECT_TRUE(standby.run_both_until([&] { return !standby.has_bytes("home of person"); }));
+  EXPECT_THAT(standby.flaws, IsEmpty());
 }
 
 TEST_F(StandbyWithAShortList, RefillsFromNoObjectThatHasErasedData) {
