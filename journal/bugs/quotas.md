@@ -318,3 +318,15 @@ The engine of the case reached 245 MiB (measured once).
 
 **Test:** The case itself, tests/cases/scripts/quotas/unread-answers-swell-engines.py, whose verdict goes by memory alone. It covers `ListPartitions`.
 `UnreadAnswers.Lists*` in tests/sim/stories/unread_answers_test.cc cover the other two.
+
+## census-of-many-shards-never-ends
+
+**With 48 shards or more, no trim gave a tenant its bytes back**
+
+**Found by:** the recorder, minutes after the census began to walk several shards at once. No release had it.
+
+**Cause:** Two answers from one storage loop travel as a bundle, and the leader took only bundles of one.
+
+**Fix:** It takes each answer of a bundle.
+
+**Test:** `ManyShards` in tests/sdk/test_quotas.py. No story can show it, because the simulator's network takes all bundles between nodes apart.

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import metalog
-from local_cluster import METALOG
+from local_cluster import METALOG, LocalCluster
 from metalog import workflow
 from secure_cluster import SecureCluster
 from watching import PATIENCE_S, eventually, fetch
@@ -51,6 +51,21 @@ while not last:
 print("all")
 """
 FULL = "tenant acme is over its quota of 1048576 stored bytes"
+
+
+class ManyShards(unittest.TestCase):
+    def test_held_bytes_are_counted_though_one_loop_answers_for_several_shards_at_once(self):
+        shape = "--f=0 --storage=1 --storage-loops=1 --sequencers=1 --engines=1 --shards=32"
+        cluster = LocalCluster(*shape.split())
+        self.addCleanup(cluster.close)
+        patience = f"--timeout={PATIENCE_S}"
+        cluster.run("quota", "set", "acme", "--stored=1GiB", "--prefix=acme/", patience)
+        seq = int(cluster.run("append", "acme/held", "data", "--hold", patience))
+        cluster.run("trim", f"--before={seq + 1}", patience)
+        eventually(
+            "they are counted",
+            lambda: json.loads(cluster.run("quota", "list", "--json", patience))[0]["usage"]["held_bytes"],
+        )
 
 
 class Quotas(unittest.TestCase):
@@ -143,7 +158,9 @@ class Quotas(unittest.TestCase):
             eventually(f"{name} is refused", lambda attempt=attempt: FULL in attempt())
 
         eventually(
-            "status shows it", lambda: self.cluster.status()["quotas"][0]["usage"]["stored_bytes"] >> 19
+            "they are counted",
+            "status shows it",
+            lambda: self.cluster.status()["quotas"][0]["usage"]["stored_bytes"] >> 19,
         )
         self.assertRegex(self.do("quota", "list"), r"acme +\d+ +\d+KiB of 1MiB +0KiB +acme/\*")
         urls = [node["http"] + "/metrics" for node in self.cluster.nodes("sequencer")]
