@@ -10,6 +10,8 @@
 #include "server/runtime/transfer.h"
 #include "server/runtime/workers.h"
 
+struct io_uring;
+
 namespace metalog {
 
 // Where the kernel refuses io_uring, as in most containers, threads take its place.
@@ -46,19 +48,14 @@ class DiskQueue {
 
  private:
   struct Work;
-  struct Ring;
 
   void count(const Work& work);
   void start_on(Workers& workers, std::unique_ptr<Work> work);
-  void start_at_once(std::unique_ptr<Work> work);
-  void start_reads();
-  void reap(Ring& ring, std::vector<std::unique_ptr<Work>>& finished);
+  void put_on_ring(std::unique_ptr<Work> work);
+  void reap(std::vector<std::unique_ptr<Work>>& finished);
 
-  std::unique_ptr<Ring> ring_;
-  // The kernel takes a quarter of a busy loop's time to start its reads. So many at once go to `reader_`,
-  // which alone submits to this ring.
-  std::unique_ptr<Ring> readers_ring_;
-  std::vector<std::unique_ptr<Work>> reads_;  // Since the last `submit`.
+  std::unique_ptr<io_uring> ring_;
+  size_t on_ring_ = 0;
   size_t in_flight_ = 0;
   size_t syncs_in_flight_ = 0;
   bool abandoning_ = false;
@@ -68,7 +65,6 @@ class DiskQueue {
   Mailbox<std::unique_ptr<Work>> finished_;
   Workers transfer_threads_;
   Workers job_threads_;
-  Workers reader_{"reads", 1};
 };
 
 }  // namespace metalog
