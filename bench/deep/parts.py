@@ -1,7 +1,7 @@
 """The parts of the deep job. Each prints a line for each result, and keeps its figures."""
 
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from deep_rate import begun_in, find_deep_rate, resumes_in, slow_in
 from rig import KEPT_SHARE, STEPS_FOR_A_SHIPMENT, Report, Rig
@@ -20,6 +20,14 @@ FULL_SIZE = 250_000
 QUIET_READS_PER_S = 500
 LONGEST_WAIT_FOR_QUIET_S = 20
 SHARE_OF_RATE_AT_KILLS = 0.7
+WAVE_TIMES_THE_RATE = 2
+
+
+def last_late_second(timeline: Report) -> float:
+    """When the last step arrived that failed or took over 250 ms. The last half second's were cut short."""
+    ticks = list(zip(timeline["arrivals"], timeline["timely"], strict=True))[: -500 // timeline["tick_ms"]]
+    late = [tick + 1 for tick, (arrivals, timely) in enumerate(ticks) if timely < arrivals]
+    return float(max(late, default=0) * timeline["tick_ms"] / 1000)
 
 
 def figures_of(slices: list[Report]) -> Report:
@@ -178,24 +186,42 @@ class Parts:
         )
 
     def kills(self) -> None:
-        """The second kill takes the node that has got most of the first's shards, once the first is back."""
+        """The second kill takes the node that has got most of the first's shards, and comes with a wave."""
         rate = int(SHARE_OF_RATE_AT_KILLS * self.results[f"deep rate at {HEADLINE_SHARE:.0%}"]["rate"])
-        load = f"--rate {max(rate, 1)} --functions 200 --cold {HEADLINE_SHARE} --warmup 0"
-        victim = ""
-        for name in "a kill", "a second kill":
+        victim = self.strain("a kill", max(rate, 1), "")
+        self.strain("a kill and a wave", max(rate, 1), victim, WAVE_TIMES_THE_RATE)
+
+    def strain(self, name: str, rate: int, victim: str, wave: float = 1) -> str:
+        """The node is killed as the wave begins, and restarted as it ends. Gives the next one to kill."""
+        load = f"--rate {rate} --functions 200 --cold {HEADLINE_SHARE} --warmup 0"
+        begins, lasts = self.seconds / 10, self.seconds / 10
+        self.rig.cluster.run("up --timeout 600")
+        self.rig.bench(f"{load} --seconds {self.seconds / 4}")
+        victim = victim or self.busiest()
+        self.epochs = self.rig.epochs()
+        due_failovers = len(self.shards_on(victim))
+
+        def hurt() -> tuple[str, int]:
+            time.sleep(begins)
+            self.rig.cluster.kill(victim)
+            time.sleep(lasts)
+            seen = self.busiest(), self.rig.epochs() - self.epochs
             self.rig.cluster.run("up --timeout 600")
-            self.rig.bench(f"{load} --seconds {self.seconds / 2}")
-            victim = victim or self.busiest()
-            self.epochs = self.rig.epochs()
-            kill = threading.Timer(self.seconds / 10, self.rig.cluster.kill, [victim])
-            kill.start()
-            slices = [self.rig.bench(f"{load} --seconds {self.seconds / 2}")]
-            kill.join()
-            slow_share = slow_in(slices) / max(resumes_in(slices), 1)
-            p99 = slices[0]["cold_resume_ms"]["p99"] or 0
-            line = f"{rate} steps/s offered, {slow_share:.1%} of resumes slow, p99 {p99:.0f} ms"
-            self.note(name, line, slices, slow_share=slow_share)
-            victim = self.busiest()
+            return seen
+
+        with ThreadPoolExecutor() as pool:
+            hurting = pool.submit(hurt)
+            burst = f"--burst-rate {rate * wave} --burst-at {begins} --burst-seconds {lasts}"
+            report = self.rig.bench(f"{load} {burst} --seconds {self.seconds * 0.75}", keeps_timeline=True)
+            heir, failovers = hurting.result()
+        slow_share = slow_in([report]) / max(resumes_in([report]), 1)
+        calm_after = max(last_late_second(report.pop("timeline")) - begins - lasts, 0)
+        p99 = report["cold_resume_ms"]["p99"] or 0
+        line = f"{slow_share:.1%} slow, p99 {p99:.0f} ms, calm {calm_after:.1f} s after"
+        line += f", {failovers - due_failovers} needless failovers, {report['shed']} shed"
+        self.epochs = self.rig.epochs()
+        self.note(name, line, [report], slow_share=slow_share, calm_after_seconds=calm_after)
+        return heir
 
     def shards_on(self, name: str) -> list[int]:
         return [shard["id"] for shard in self.rig.status()["shards"] if shard["primary"] == name]

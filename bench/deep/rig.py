@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import shlex
 import subprocess
 import sys
@@ -43,6 +44,7 @@ class Setup:
     bench_flags: str
     live_for_a_loop: int
     seed: int
+    tls: bool = False
 
 
 class WrongAnswer(Exception):
@@ -82,7 +84,7 @@ class Rig:
         spent = {name: count - before[name] for name, count in self.counts().items()}
         return report | {"spent": spent, "warmup_steps": warmup * (report["steps_per_s"] or 0)}
 
-    def bench(self, flags: str) -> Report:
+    def bench(self, flags: str, keeps_timeline: bool = False) -> Report:
         """Failed calls are a result, but a wrong answer ends everything."""
         command = [*self.command, "--seed", str(next(self.seeds)), *flags.split()]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -91,7 +93,9 @@ class Rig:
         report: Report = json.loads(done.stdout)
         if report["wrong_answers"] > 0:
             raise WrongAnswer("\n".join(report["wrong_examples"]))
-        del report["windows"], report["timeline"]
+        del report["windows"]
+        if not keeps_timeline:
+            del report["timeline"]
         return report
 
     def depth(self) -> Report:
@@ -120,6 +124,18 @@ def storage_nodes(cluster: Cluster) -> list[Report]:
     return [node for node in status_of(cluster)["nodes"] if node["role"] == "storage"]
 
 
+def add_secret(cluster: Cluster) -> None:
+    """The nodes then talk to each other by TLS."""
+    cluster.run("down")
+    secret = cluster.folder / "secret"
+    subprocess.check_output([cluster.metalog, "secret", secret])
+    token = subprocess.check_output([cluster.metalog, "token", "--secret-file", secret, "--all"], text=True)
+    os.environ["METALOG_TOKEN"] = token.strip()
+    config = cluster.folder / "cluster.toml"
+    config.write_text(config.read_text().replace("[cluster]\n", '[cluster]\nsecret_file = "secret"\n'))
+    cluster.run("up")
+
+
 @contextmanager
 def scaled_cluster(setup: Setup) -> Iterator[Rig]:
     # The log must grow with the loops, and only a cluster can tell how many the flags give.
@@ -133,6 +149,8 @@ def scaled_cluster(setup: Setup) -> Iterator[Rig]:
     }
     scaled = " ".join(f"--set {name}={value}" for name, value in settings.items())
     with fresh_cluster(setup.servers, setup.data, f"{scaled} {setup.up_flags}") as cluster:
+        if setup.tls:
+            add_secret(cluster)
         rig = Rig(setup, cluster, live)
         rig.evictor.start()
         try:

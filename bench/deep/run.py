@@ -40,9 +40,10 @@ def parse() -> argparse.Namespace:
     add("--seconds", type=float, default=20, help="how long each result must hold")
     add("--live", type=int, default=FULL_SIZE, help="shipments for each loop of a storage node")
     add("--age-without-reads", action="store_true", help="as after a bulk load, and much quicker")
-    add("--turns", type=float, default=1.5, help="how long the ageing is, in steps of 32 for each shipment")
+    add("--turns", type=float, default=2, help="how long the ageing is, in steps of 32 for each shipment")
     add("--where", nargs="+", default=[], help="say where the time went, in results whose names have these")
     add("--up", default="--cores 6", help="flags of `metalog up`, as in --up='--cores 24'")
+    add("--tls", action="store_true", help="between the nodes")
     add("--bench", default="", help="further flags of `metalog bench`")
     add("--report", type=path, help="a file for all figures, as JSON")
     arguments = parser.parse_args()
@@ -68,6 +69,7 @@ def main() -> None:
         bench_flags=f"{MIXES[arguments.mix]} {arguments.bench}",
         live_for_a_loop=arguments.live,
         seed=arguments.seed,
+        tls=arguments.tls,
     )
     with scaled_cluster(setup) as rig:
         parts = Parts(rig, arguments.seconds, arguments.where)

@@ -69,7 +69,7 @@ class DeepJob(unittest.TestCase):
             report = json.loads(path.read_text())
             self.assertEqual(list(Path(folder).iterdir()), [path])
         self.assertIn("NOT DEEP", output)
-        self.assertEqual(sum(run["steps"] for run in report["ageing"]["runs"]), 144_000)
+        self.assertEqual(sum(run["steps"] for run in report["ageing"]["runs"]), 192_000)
         self.assertGreater(report["depth"]["trimmed_before"], 19_000)
         self.assertLessEqual(report["deep rate at 10%"]["rate"], report["closed loop"]["steps_per_s"])
         self.assertIn("wakes", report)
