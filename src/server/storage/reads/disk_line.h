@@ -37,7 +37,7 @@ class DiskLine {
   // A tenant may have no more places than it leaves free, so there is always room for a newcomer.
   bool is_full(Lane lane, TenantId tenant) const {
     const auto* own = lanes_[lane].find(tenant);
-    return sizes_[lane] + (own == nullptr ? 0 : own->size()) >= 2 * kMaxPlaces;
+    return sizes_[lane] + (own == nullptr ? 0 : own->size()) >= 2 * kMaxPlaces[lane];
   }
   size_t size() const { return sizes_[kShort] + sizes_[kFirstPages] + sizes_[kLaterPages]; }
 
@@ -76,8 +76,9 @@ class DiskLine {
   static constexpr size_t kBusyBlocks = 128;
   // In each round. A page of a long read costs as much as dozens of short tags.
   static constexpr std::array<size_t, kLanes> kTurns{64, 32, 1};
-  // For one tenant, some seconds of work. A longer line would serve only those who have given up.
-  static constexpr size_t kMaxPlaces = 8192;
+  // For one tenant, some seconds of work. A longer line would serve only those who have given up, and a
+  // shorter one leaves it to luck which of those that it refuses get in later.
+  static constexpr std::array<size_t, kLanes> kMaxPlaces{32'768, 8192, 8192};
 
   struct Entry {
     Member* member = nullptr;
