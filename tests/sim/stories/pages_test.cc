@@ -145,6 +145,22 @@ TEST_F(TagPages, AreWarmAfterAPowerCutOfAllNodes) {
   for (size_t i = 0; i < kWorkflows; ++i) EXPECT_LE(disk_reads_to_replay(i), i == 0 ? 8 : 4) << i;
 }
 
+TEST_F(TagPages, ThatARestartHasLeftBehindAreFilledWhileTheDiskIsIdle) {
+  run_workflows(17);
+  cluster.run_for(2s);
+  for (size_t round = 0; round < 3; ++round) {
+    for (size_t i = 0; i < kWorkflows; ++i) step(i);
+  }
+  const Node& warm = cluster.primary(0);
+  cluster.power_cycle_all();
+  cluster.settle();
+  make_primary(0, warm);
+  let_memory_go();
+  cluster.run_for(2s);
+  EXPECT_EQ(warm.host().metric("storage_pages"), kWorkflows);
+  EXPECT_EQ(warm.host().metric("storage_pages_behind"), 0);
+}
+
 TEST_F(TagPages, FromBeforeAPurgeAreDeletedIfTheyArePutBack) {
   const std::string secret = "the customer's address";
   append("customer", "address", {.data = secret, .hold = kHold});

@@ -9,9 +9,14 @@ constexpr size_t kMostCleaning = 16;
 // About one page in twelve outlasts its file, so this keeps well ahead.
 constexpr uint64_t kWritesForACleaning = 4;
 constexpr uint64_t kMostUnansweredWrites = 64 * kWritesForACleaning;
-// Without such writes, cleaning waits until no fetch has wanted a page from the disk for so long.
+// Any other cleaning, and all healing, waits until no call has wanted a page from the disk for so long.
 constexpr Duration kQuietTime = 250ms;
 constexpr size_t kMostBegunInATurn = 256;
+// A page that lacks more has missed its tending, and the disk is too busy to spare a read for each.
+constexpr size_t kMostTendedRecords = 4;
+// A round of healing walks the whole table, so it needs enough to do.
+constexpr uint64_t kSlotsForEachToHeal = 1000;
+constexpr Duration kHealingInterval = 5s;
 // More would find their records gone from memory.
 constexpr size_t kMostToTend = 4096;
 // The log may grow by this much before a birth that is due has its turn.
@@ -62,16 +67,19 @@ bool Chores::run(const Chore& chore) {
   }
   CachedPage* cached = shelf_.is_keeper() ? shelf_.open(key) : nullptr;
   const bool is_tending = chore.kind == Chore::Kind::kTending;
-  const bool is_done = cached == nullptr ||
-                       (!cached->is_loading() && (is_tending ? run_tending(cached) : run_cleaning(cached)));
+  const size_t most_records = is_tending ? kMostTendedRecords : SIZE_MAX;
+  const auto go_on = [&] {
+    return chore.kind == Chore::Kind::kCleaning ? run_cleaning(cached) : run_tending(cached, most_records);
+  };
+  const bool is_done = cached == nullptr || (!cached->is_loading() && go_on());
   if (CachedPage* left = shelf_.peek(key)) is_done ? void(left->pinned_until = {}) : shelf_.pin(*left);
   if (is_done && is_tending) tended_.erase(key);
   return is_done;
 }
 
-bool Chores::run_tending(CachedPage* cached) {
+bool Chores::run_tending(CachedPage* cached, size_t most_records) {
   if (cached->behind && filler_.knows_all_of(cached->page.facts.tag) &&
-      filler_.fill(cached, 0, Loads::kAny, answerer_) == Lookup::kWait)
+      filler_.fill(cached, most_records, Loads::kAny, answerer_) == Lookup::kWait)
     return false;
   if (cached != nullptr && is_unread(cached->page)) shelf_.drop(std::exchange(cached, nullptr)->key);
   if (cached == nullptr || !has_many_chunks(cached->page)) return true;
@@ -113,6 +121,44 @@ void Chores::begin_some(std::vector<Chore>& running, size_t& in_loop, size_t mos
   if (begun == kMostBegunInATurn) context_.wake_at(context_.env.now);
 }
 
+bool Chores::is_quiet() {
+  const PageMemory& memory = context_.page_memory;
+  return context_.due(std::max(memory.cold_until, memory.appended_at) + kQuietTime) &&
+         context_.may_work_in_background();
+}
+
+// A restart, a failover and appends that outrun the disk leave pages behind.
+void Chores::heal() {
+  const PageStore& store = context_.page_store;
+  const ShardId shard = shelf_.shard();
+  if (!heal_cursor_ && to_heal_.empty()) {
+    if (context_.env.now < heal_at_ ||
+        store.slots_behind(shard) <= shelf_.unwritten() + store.slots(shard) / kSlotsForEachToHeal)
+      return;
+    heal_cursor_ = 0;
+  }
+  if (!is_quiet()) return;
+  heal_at_ = context_.env.now + kHealingInterval;
+  context_.in_background([&] {
+    if (to_heal_.empty()) {
+      heal_cursor_ = store.scan(shard, *heal_cursor_, [&](uint64_t key, const PageSlot& slot) {
+        if (slot.behind) to_heal_.push_back(key);
+      });
+      if (heal_cursor_ == 0) heal_cursor_.reset();
+    }
+    begin_some(cleaning_, context_.page_memory.running_cleanings, kMostCleaning,
+               [this] { return take_last(to_heal_, Chore::Kind::kHealing); });
+  });
+  if (to_heal_.empty() && heal_cursor_) context_.wake_at(context_.env.now);
+}
+
+std::optional<Chores::Chore> Chores::take_last(std::vector<uint64_t>& keys, Chore::Kind kind) {
+  if (keys.empty()) return std::nullopt;
+  const uint64_t key = keys.back();
+  keys.pop_back();
+  return Chore{kind, {key}};
+}
+
 // Only writes make files fill up, so they set the pace. In a burst, the cleaner's reads would hold up users'.
 void Chores::clean() {
   PageMemory& memory = context_.page_memory;
@@ -121,17 +167,14 @@ void Chores::clean() {
   if (to_clean_.empty() && cleaning_.empty() && shelf_.is_keeper()) cleaner_.poll(to_clean_);
   if (to_clean_.empty()) return;
   const auto begin_while = [&](auto may_go_on) {
-    begin_some(cleaning_, memory.running_cleanings, kMostCleaning, [&]() -> std::optional<Chore> {
-      if (to_clean_.empty() || !may_go_on()) return std::nullopt;
-      const uint64_t key = to_clean_.back();
-      to_clean_.pop_back();
-      return Chore{Chore::Kind::kCleaning, {key}};
+    begin_some(cleaning_, memory.running_cleanings, kMostCleaning, [&] {
+      return !to_clean_.empty() && may_go_on() ? take_last(to_clean_, Chore::Kind::kCleaning) : std::nullopt;
     });
   };
   const auto always = [] { return true; };
   if (context_.page_store.is_short_of_room()) {
     begin_while(always);
-  } else if (context_.due(memory.cold_until + kQuietTime) && context_.may_work_in_background()) {
+  } else if (is_quiet()) {
     context_.in_background([&] { begin_while(always); });
   }
   begin_while([&] {
@@ -151,6 +194,7 @@ void Chores::poll() {
   }
   begin_some(running_, memory.running_chores, kMostRunning, [this] { return next(); });
   clean();
+  if (shelf_.is_keeper()) heal();
   seen_loads_ = context_.loads_finished();
 }
 

@@ -28,7 +28,7 @@ class Chores {
 
  private:
   struct Chore {
-    enum class Kind : uint8_t { kBirth, kTending, kCleaning };
+    enum class Kind : uint8_t { kBirth, kTending, kHealing, kCleaning };
 
     Kind kind{};
     TagKey tag;  // Only a birth has more of it than its slot's key.
@@ -42,11 +42,15 @@ class Chores {
   std::optional<Chore> next();
   // `in_loop` counts those of their kind that run on the whole loop.
   void begin_some(std::vector<Chore>& running, size_t& in_loop, size_t most, auto next);
+  static std::optional<Chore> take_last(std::vector<uint64_t>& keys, Chore::Kind kind);
+  // If not, it asks for a turn when it may be.
+  bool is_quiet();
+  void heal();
   void clean();
   // False if it waits for a load.
   bool run(const Chore& chore);
   // These may drop the page.
-  bool run_tending(CachedPage* cached);
+  bool run_tending(CachedPage* cached, size_t most_records);
   bool run_cleaning(CachedPage* cached);
 
   Context& context_;
@@ -60,8 +64,11 @@ class Chores {
   std::deque<uint64_t> to_tend_;
   boost::unordered_flat_set<uint64_t> tended_;  // Those, and the ones that are running.
   std::vector<uint64_t> to_clean_;
+  std::vector<uint64_t> to_heal_;
+  std::optional<uint64_t> heal_cursor_;  // While it walks the table.
+  Time heal_at_;
   std::vector<Chore> running_;
-  std::vector<Chore> cleaning_;   // Apart from those, which must finish while their records are in memory.
+  std::vector<Chore> cleaning_;   // And healing. The others must finish while their records are in memory.
   uint64_t answered_writes_ = 0;  // Of the shelf's, by cleanings.
   uint64_t seen_loads_ = 0;
 };

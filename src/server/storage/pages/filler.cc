@@ -4,10 +4,6 @@ namespace metalog::storage {
 namespace {
 
 constexpr uint32_t kMostRecords = 256;
-// Each record that a page lacks may take a disk read. A page is worth so many, and one more for each two that
-// it has.
-constexpr size_t kRecordsWorthFilling = 4;
-constexpr size_t kUsualRecordBytes = 256;
 constexpr uint32_t kMostFetchedBytes = 512 * kKiB;
 
 std::string in_rising_order(Bytes falling) {
@@ -39,14 +35,14 @@ Lookup Filler::fetch_all(const TagKey& tag, SeqNum after, uint32_t most, Loads l
       {.tag = tag, .after = after, .limit = most, .limit_bytes = kMostFetchedBytes}, loads, reply);
 }
 
-Lookup Filler::fill(CachedPage*& cached, size_t wanted_anyway, Loads loads, Answerer& answerer) {
+Lookup Filler::fill(CachedPage*& cached, size_t most, Loads loads, Answerer& answerer) {
   PageFacts& facts = cached->page.facts;
   CHECK(cached->behind && knows_all_of(facts.tag) && loads != Loads::kNone);
   wire::FetchReply reply;
-  const size_t worth = kRecordsWorthFilling + cached->page.chunk_bytes() / kUsualRecordBytes / 2;
-  const auto most = static_cast<uint32_t>(std::min<size_t>(std::max(worth, wanted_anyway), kMostRecords));
-  const Lookup lookup = fetch_all(facts.tag, facts.cut, most, loads, answerer, reply);
-  if (lookup == Lookup::kWait) return lookup;
+  const auto limit = static_cast<uint32_t>(std::min<size_t>(most, kMostRecords));
+  const Lookup lookup = fetch_all(facts.tag, facts.cut, limit, loads, answerer, reply);
+  if (lookup == Lookup::kWait || (lookup == Lookup::kReady && reply.more && limit < kMostRecords))
+    return lookup;
   if (lookup == Lookup::kDamaged || reply.status != wire::FetchStatus::kOk || reply.more ||
       reply.through < facts.cut) {
     shelf_.drop(std::exchange(cached, nullptr)->key);

@@ -15,10 +15,9 @@ class Filler {
   // trims depend on. The rest may be called only then.
   bool knows_all_of(const TagKey& tag) const;
 
-  // Brings a page that is behind up to date. If it is too far behind, it is dropped, and `cached` becomes
-  // null.
-  // A fetch would read up to `wanted_anyway` of those records without the page.
-  Lookup fill(CachedPage*& cached, size_t wanted_anyway, Loads loads, Answerer& answerer);
+  // Brings a page that is behind up to date, unless it lacks over `most` records. If it can never be filled,
+  // it is dropped, and `cached` becomes null.
+  Lookup fill(CachedPage*& cached, size_t most, Loads loads, Answerer& answerer);
   // Afterwards the page says whether its tag is held.
   Lookup find_hold(CachedPage& cached);
   // Begins a held tag's page, unless its records have left memory.

@@ -7,6 +7,13 @@ namespace {
 constexpr size_t kChunksWorthJoining = 3;
 constexpr size_t kMostJoinedBytes = 32 * kKiB;
 
+// Each record that a page lacks may take a disk read now. Without the page, a replay would take one for each
+// of those and of the others.
+size_t records_worth_filling(const Page& page) {
+  constexpr size_t kUsualRecordBytes = 256;
+  return 4 + 2 * (page.chunk_bytes() / kUsualRecordBytes + page.count() - page.first_unchunked());
+}
+
 }  // namespace
 
 std::optional<Lookup> PageAnswerer::answer(const wire::Fetch& fetch, Loads loads, Answerer* general,
@@ -45,10 +52,12 @@ std::optional<Lookup> PageAnswerer::answer_cached(const wire::Fetch& fetch, Load
   if (facts.tag != fetch.tag || (!fetch.backward && !knows_range())) return std::nullopt;
   if (cached_->behind) {
     if (loads == Loads::kNone) return std::nullopt;
-    if (const Lookup lookup =
-            filler_.fill(cached_, fetch.after <= facts.cut ? fetch.limit : 0, loads, *general);
-        lookup != Lookup::kReady || cached_ == nullptr)
+    const size_t wanted_anyway = fetch.after <= facts.cut ? fetch.limit : 0;
+    const size_t most = std::max(records_worth_filling(cached_->page), wanted_anyway);
+    if (const Lookup lookup = filler_.fill(cached_, most, loads, *general); lookup != Lookup::kReady)
       return lookup;
+    if (cached_ != nullptr && cached_->behind) shelf_.drop(std::exchange(cached_, nullptr)->key);
+    if (cached_ == nullptr) return std::nullopt;
   }
 
   const SeqNum snapshot = std::min(fetch.upto, reply.through);

@@ -60,7 +60,8 @@ class PageMemory {
   size_t running_chores = 0;
   size_t running_cleanings = 0;
   size_t loading_heads = 0;
-  Time cold_until;  // Fetches have lately had to wait for pages.
+  Time cold_until;   // Fetches have lately had to wait for pages.
+  Time appended_at;  // To a page that was on the disk.
 
  private:
   static constexpr size_t kBufferStepBytes = 512;

@@ -23,7 +23,8 @@ struct Pages::Parts {
   CachedPage* open_for_append(uint64_t key);
   // False if the page must be filled instead.
   bool add_settled(CachedPage& cached, const TagKey& tag, const Posting& posting);
-  void fall_behind(uint64_t key, bool has_slot);
+  // One in memory is filled soon, and so is any other if it `is_due`.
+  void fall_behind(uint64_t key, bool is_due);
   // Compares a page's answer with the general path's. It waits for that only if the options say so.
   Lookup check(const wire::Fetch& fetch, Loads loads, const wire::FetchReply& begun, wire::FetchReply& reply);
 
@@ -135,7 +136,12 @@ bool Pages::is_loading(const TagKey& tag) const {
 CachedPage* Pages::Parts::open_for_append(uint64_t key) {
   const size_t most = context.disk_line.is_unused() ? kMostLoadingHeads : kMostLoadingHeadsBesideFetches;
   const std::optional<PageSlot> slot = store.find(shard, key);
-  return slot && !slot->behind && context.page_memory.loading_heads < most ? shelf.open(key) : nullptr;
+  if (!slot) return nullptr;
+  context.page_memory.appended_at = context.env.now;
+  if (slot->behind) return nullptr;
+  if (context.page_memory.loading_heads < most) return shelf.open(key);
+  chores.tend(key);
+  return nullptr;
 }
 
 // A link's record may yet come below this one, and an erasure that is known already may cover it.
@@ -150,13 +156,13 @@ bool Pages::Parts::add_settled(CachedPage& cached, const TagKey& tag, const Post
   return true;
 }
 
-void Pages::Parts::fall_behind(uint64_t key, bool has_slot) {
+void Pages::Parts::fall_behind(uint64_t key, bool is_due) {
   CachedPage* cached = shelf.peek(key);
   if (cached != nullptr) {
     cached->behind = true;
     cached->has_just_answered = false;
   }
-  if ((has_slot || cached != nullptr) && shelf.is_keeper()) chores.tend(key);
+  if ((is_due || cached != nullptr) && shelf.is_keeper()) chores.tend(key);
 }
 
 void Pages::on_settled(std::span<const TaggedPosting> postings, Offset by) {
@@ -173,9 +179,9 @@ void Pages::on_settled(std::span<const TaggedPosting> postings, Offset by) {
     const uint64_t key = slot_key(tag);
     CachedPage* cached = parts.shelf.peek(key);
     if (cached == nullptr && may_open) cached = parts.open_for_append(key);
-    const bool has_slot = parts.store.mark_behind(parts.shard, key, by);
+    parts.store.mark_behind(parts.shard, key, by);
     if (cached == nullptr || !parts.add_settled(*cached, tag, posting)) {
-      parts.fall_behind(key, has_slot);
+      parts.fall_behind(key, false);
     } else if (is_unread(cached->page)) {
       parts.shelf.drop(key);
     } else if (has_many_chunks(cached->page) && parts.shelf.is_keeper()) {

@@ -24,6 +24,7 @@ class Shelf {
   Shelf& operator=(const Shelf&) = delete;
   ~Shelf();
 
+  ShardId shard() const { return shard_; }
   // Whether it makes and writes pages. Any replica uses those that it has.
   bool is_keeper() const;
   bool is_empty() const { return cached_.empty() && !store_.has_slots(shard_); }
@@ -55,6 +56,8 @@ class Shelf {
   void write(CachedPage& cached, PageStream stream);
   // Those of the cleaner don't count.
   uint64_t writes() const { return writes_; }
+  // At least as many as wait for a write.
+  size_t unwritten() const { return unwritten_.size(); }
   void evict(CachedPage& cached);
   void drop(uint64_t key);
   // Only from memory.
