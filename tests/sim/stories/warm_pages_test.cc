@@ -160,6 +160,28 @@ TEST_F(WarmPages, AfterARestartOfAllTheColdNodeDoesNotGetTheShard) {
   EXPECT_LE(reads_for_a_resume(), kMostReads);
 }
 
+TEST_F(WarmPages, NorIfItIsTheFirstToLearnThatItsBootIsKnown) {
+  const Node& primary = cluster.primary(0);
+  const Node& successor = follower(true);
+  const Epoch epoch = shard(0).epoch;
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->power_loss();
+  cluster.run_for(500ms);
+  // Each goes on reporting, but lists no shard until it has heard that.
+  const std::vector<Host*> warm{&primary.host(), &successor.host()};
+  const size_t unheard = cluster.drop({.types = {wire::Report::kType}, .from = warm});
+  for (const Node* node : cluster.nodes(Role::kStorage)) node->boot();
+  cluster.run_for(200ms);
+  const size_t filter = cluster.hold({.types = {wire::Update::kType}, .to = warm});
+  network().remove_filter(unheard);
+  cluster.run_for(200ms);
+  network().remove_filter(filter);
+  network().release_held();
+  cluster.settle();
+  cluster.run_for(1s);
+  EXPECT_EQ(shard(0).epoch, epoch + 1);
+  EXPECT_LE(reads_for_a_resume(), kMostReads);
+}
+
 TEST_F(WarmPages, WhileThePrimaryIsSilentColdFetchesGoToTheOtherReplicaThatHasPages) {
   const Node& cold = follower(false);
   const double before = cold.host().metric("log_disk_reads_total");

@@ -301,7 +301,12 @@ bool Failover::awaits_warm_replica(ShardId shard, Address candidate, bool is_pri
   const Time now = clock_.now();
   if (!progress_.heard(tip_.shard(shard).primary) && !progress_.has_quorum(shard, &Grade::is_live))
     return now - std::max(watch.since, watch.quorate_at) < kLongestWithoutQuorum;
-  if (!is_primary_better && !progress_.is_cold(shard, candidate)) return false;
+  // A boot says how many pages it has only when it begins to report its shards.
+  const auto has_reported = [](const Grade& grade) {
+    return grade.is_live() && grade.copy != Copy::kUnreported;
+  };
+  const bool may_be_cold = !is_steady(candidate) && !progress_.has_quorum(shard, has_reported);
+  if (!is_primary_better && !may_be_cold && !progress_.is_cold(shard, candidate)) return false;
   if (now - watch.cold_at > kSteady) watch.cold_at = now;
   return now - watch.cold_at < (is_steady(candidate) ? kWaitForWarm : kFirstPrimaryWait);
 }
