@@ -41,6 +41,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [deep-index](deep-index.md): Mending bad pages from parity, and bounded memory for trimmed tags.
 - [deep-job](deep-job.md): Measuring the main job on a log far larger than memory, and the figures of 0.5.0.
 - [tag-pages](tag-pages.md): A cache on disk that keeps each live tag's records together, and what its design missed.
+- [following-the-deep-rate](following-the-deep-rate.md): Where a deep step's time goes, what was cut, and what stands in the way.
 - [page-store](page-store.md): How the files and the table of tag pages survive a restart, lose erased data, and give up their room.
 - [passes-that-wait](passes-that-wait.md): A costly pass over the held tags takes only the stretch of which little is still held.
 - [one-sweep](one-sweep.md): A pass over the held tags sorts its work on the disk, and so reads the log once.

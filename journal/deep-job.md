@@ -39,7 +39,7 @@ Each of these ran once, with half the index's cache and postings, so they aren't
 In one trial with `--cores 24`, on all 32 cores, the closed loop did 16,000 to 22,000 steps a second. So more loops gain nothing today. The job itself has not been run in that shape.
 
 ## The figures with tag pages
-These are measured at e4dc45a6, by turns with f3eb1ba7, with the seeds 41 to 43 and `--only rate faults --shares 0.1`, in the same shape as above. [The manual](../docs/performance.md#a-deep-log) has the table. No answer was wrong, and no call failed.
+These are measured at e4dc45a6, by turns with f3eb1ba7, with the seeds 41 to 43 and `--only rate faults --shares 0.1`, in the same shape as above. The deep rates were 47,199, 42,238 and 37,485, against 8,416 to 9,139. [A later comparison](following-the-deep-rate.md) ages both alike. No answer was wrong, and no call failed.
 Only the new servers' ageing read, so it took 113 to 126 s in place of 30. The figures include the passes that wait, the IDs' filter and the reads' depth, and no run took those apart.
 
 | | times 0.5.0's, by the medians | aim |

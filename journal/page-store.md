@@ -27,9 +27,9 @@ The design also ended the open stripes at each purge. Under steady erasures that
 
 A purge zeroes every piece that has a record of an erased tag, even a later record. That spares it any knowledge of records.
 
-## A resume after a restart still misses its aim
-It takes [9 or 10 reads](deep-job.md) right after all nodes were killed, where the aim is 4. The store isn't what loses them: in one small deep run, 99% of the slots were back (measured).
-There, 200 resumes took 2.5 reads of pages each, 2.9 of the log and 1.4 of the index. An eighth of the slots were behind, most of them from before the kill, and primaries were still moving. A boot queues no page that is behind for a fill, so try that first. The cause wasn't traced further.
+## A resume after a restart missed its aim
+It took [9 or 10 reads](deep-job.md) right after all nodes were killed, where the aim is 4. The store isn't what loses them: in one small deep run, 99% of the slots were back (measured).
+There, 200 resumes took 2.5 reads of pages each, 2.9 of the log and 1.4 of the index. An eighth of the slots were behind, most of them from before the kill, and primaries were still moving. [The causes](following-the-deep-rate.md#what-was-changed) were the cleaner and cold primaries.
 
 ## Ten million held tags
 This is measured, once, by `bench/deep/many_held.py` on four busy cores. One loop had 9.7 million pages and a log of 1.4 GB.
@@ -50,7 +50,6 @@ So one replica meets the aims of 10 s and 100 bytes. A cluster has two tables an
 ## Tests
 `RandomPageStores` compares the store with a model under kills, power cuts, flipped bits and old files. It fails if the chain's check, the sweep's sync, the zeroing of unsound bytes or the comparison with the checkpoint is taken out.
 On real processes, 14 rounds of the deep job's ageing with 12 kills, three passes and four erasures gave no wrong answer, and left no erased bytes in any file (once).
-No test has a read that outlasts a sweep, since the simulated disk reads its bytes last.
 
 ## How it meets the rest
 | | rule |

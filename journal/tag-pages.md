@@ -130,10 +130,10 @@ In the simulator, an answer from a page is compared with the general path's. `Pa
 Its three seeds caught each of seven planted bugs: a link or a record that marks nothing, a record that passes an open link, a release that revokes nothing, and no check for trims, forgettings or erasures. 900 further seeds found no difference.
 
 ## What is still open
-- Right after a restart of all storage nodes a resume takes 9 to 10 reads, with those of the recovery. The aim is 4.
-- The deep rate after an ageing that only appends hasn't been measured on a quiet machine.
+[A later entry](following-the-deep-rate.md) has the restart, the ageing that only appends, and the CPU.
+
 - Lookups by ID, as guarded appends and signals make them, still use the index. The deep rate hasn't been measured through the SDKs.
-- A restart forgets the births that were waiting, and nothing fills a page that it left behind until the tag is used. Such a workflow's first resume is partly or wholly cold.
+- A restart forgets the births that were waiting. Such a workflow's first resume is cold.
 - A page begins after a record of over 64 KiB, so a workflow with one replays from the log.
 - Two copies of pages make seven times the payload for each replica, where the aim is five.
 - The kernel takes about a fifth of a loop's time to submit reads. Most heads cross a block, and the buffers aren't registered.

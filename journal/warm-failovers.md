@@ -54,13 +54,13 @@ The comparison above showed 6 to 14 reads for a resume after a restart of all no
 | --- | --- |
 | The first node that had loaded its log got every shard, also those for which it had no pages. | A replica that has no quorum beside it waits, and a restarted primary with pages gets a second to load. |
 | The cleaner deleted a file at once, though the table on the disk still named it. A quarter of the resumes lost their page. | A cleaned file stays until the table's next commit, on the successor too. |
-| For a moment the engines still suspect some nodes, and ask any other replica, which may be cold. The cleaner also starts on the files that the restart has closed. | None yet. Engines could try followers in the order of succession. |
+| For a moment the engines still suspect some nodes, and ask any other replica, which may be cold. The cleaner also starts on the files that the restart has closed. | [Engines now try the successor first, and the cleaner is paced.](following-the-deep-rate.md#what-was-changed) |
 
 My first cure had the leader remember dead loops' counts. But a leader that misses replicas passes the lead on, and the next knows nothing.
 
 ## What the simulator notices
 Three quarters of the random runs have pages. With only tiny sizes, pages answered 5 fetches a seed, since the log keeps its last two segments in memory. So in most of those runs any fetch now makes a page. Of twelve planted bugs, 1,500 seeds found nine, all before seed 500, and a story found the tenth, which takes bytes from before an erasure.
-A boot that keeps unpurged files has since got a story. Nothing notices a successor that takes slots before it has settled as far. At a5998b44, 45,000 fresh seeds passed, and 2,000 beyond f.
+A boot that keeps unpurged files has since got a story. So has a successor that takes slots before it has settled as far. At a5998b44, 45,000 fresh seeds passed, and 2,000 beyond f.
 
 ## Followers' fetches
 A gateway that lacks an answer in memory passes the fetch to the primary, and the answer back, in the frames that carry appends. The engine marks the fetches that may be passed on: a first try, and one that waits in the primary's line.

@@ -82,7 +82,7 @@ class Parts:
             print(timesheet(slices), flush=True)
 
     def age(self, flags: str, turns: float) -> None:
-        """The retention keeps less than a turn, so passes have begun by the second half of the next."""
+        """The retention keeps less than a turn, and passes begin toward the end of the second."""
         rig = self.rig
         steps = int(rig.live * STEPS_FOR_A_SHIPMENT * turns)
         half = f"--functions {min(AGEING_FUNCTIONS_FOR_A_LOOP * rig.loops, rig.live // 8)} age {flags}"

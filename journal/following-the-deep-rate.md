@@ -1,0 +1,94 @@
+# Following the deep rate
+
+With [tag pages](tag-pages.md) the deep job was 4.7 times as fast as on 0.5.0, but only our log had been aged with reads, and it made no passes. This entry ages both alike, says where the time goes, and follows it.
+
+## Where the time goes
+All figures in the tables are measured by `bench/deep/run.py --where closed rate`, on six cores of a 32-core virtual machine with one disk. That is the deep job's own shape, and it wasn't run on many machines.
+*Before* is three runs with `--live 120000 --turns 1.5`, aged with reads. *After* is two runs of the comparison below, which is harder: its ageing only appends, and passes run. So the columns don't show a gain, only each state.
+
+| for one step | closed loop, before | after | at the deep rate, before | after |
+| --- | --- | --- | --- | --- |
+| steps a second | 45,000 to 57,000 | 41,000; 53,000 | 31,000 to 41,000 | 37,000; 43,000 |
+| storage computes, in µs | 31 to 40 | 52; 40 | 42 to 51 | 60; 49 |
+| its kernel, mostly for the disk | 21 to 27 | 26; 21 | 35 to 40 | 28; 27 |
+| engines, sequencers and the load | 21 to 30 | 35; 26 | 36 to 52 | 41; 34 |
+| idle cores | 29 to 35 | 30; 23 | 41 to 54 | 42; 34 |
+| a storage loop waits for a core | | 10; 7 | | 9; 7 |
+| the busiest loop | 96% | 93% | 87 to 97% | 97; 95% |
+| reads of pages + log + index | 1.1 + 0.2 + 0.2 | 1.1 + 0.2 + 0.1 | 1.3 + 0.3 + 0.2 | 1.2 + 0.3 + 0.2 |
+| a disk read's mean time, in ms | 2.1 to 2.8 | 3.1; 2.5 | 0.9 to 1.5 | 1.6; 1.5 |
+| an append's median; p99, in ms | 28 to 37; 56 to 63 | 31 to 38; 62 to 66 | 22 to 29; 49 to 70 | 27 to 29; 52 |
+| a cold resume's, in the worst slice | | | 6 to 10; 35 to 47 | 10 to 12; 45 to 69 |
+
+**The limit.** A step needs 0.94 reads, and a tenth of resumes adds 0.15. At 125,000 reads a second that allows 133,000 steps, or 115,000 with the resumes. We are 2.5 to 3.2 times away.
+
+**Who waits, and who is last.** A call mostly waits for turns of a saturated loop, since an append takes 30 ms where its writes take 2. The last resumes are most likely those without a whole page, which take twenty reads and a second place in the line. No trace has shown that.
+
+## What stands in the way
+Three things are nearly full at once, so easing one gains little.
+
+- **The disk, by its bytes.** It does 125,000 reads a second of 5 kB, but 102,000 to 107,000 of 7 kB, and writes at most 1.4 GB/s. Fitted to those, a read costs it 5 µs and a megabyte 0.6 ms. The better closed loop has 76,000 reads and 1.0 GB a second, which is 98% (estimated).
+  A step reads 13 kB there. A head of 1.3 kB takes 5.5, since reads are of whole blocks, and the mirror reads 1.8 again. Reads of 512 bytes, and a mirror that sends from memory, would save about a fifth of the disk's time (computed). The first must know the device's sector.
+- **The loops,** whose profile is now flat. The kernel takes a quarter to start reads, copies take 7%, and the table's cache misses 4%.
+- **The six cores,** of which only a fifth is idle.
+
+Pages still write 3.5 kB a step in two copies, which makes 7 times the payload on a replica where the aim is 5. Heads of half the size would give about 6, and 4.5 reads for a resume ([simulated](tag-pages.md#the-roofline)).
+
+## What was changed
+These are the servers' own counts and perf's shares, on four busy cores with 40,000 to 50,000 shipments. Each is measured once or twice.
+
+| problem, and how it showed | change | gain |
+| --- | --- | --- |
+| A loop that is 3 ms late is shunned, so at the peak 3% of the fetches went to the replica without pages. | Engines try the successor, and a shard that reads its disk keeps to those two. | Together with the next, the log's reads at a fixed rate fell from 0.15 to 0.45 a step to 0.04. |
+| The cleaner ran in bursts ahead of all chores. A tenth of the births came too late, and their tags got only part of a page. | It has its own places, and one cleaning for four writes. | |
+| A restart closed the open files, which began such a burst: 9 to 13 cleanings for each resume. | Open files count too, and unearned cleaning waits for a quiet disk. | 7 to 13 reads for a resume became 3.7. |
+| In two restarts of eight, the first node to report got every shard, before the others had said how warm they were. | The leader waits until a quorum has reported, which it needs anyway. | None in twelve. |
+| Each completion of the disk interrupted the loop. | `IORING_SETUP_COOP_TASKRUN` | Interrupts fell from 11 to 14% of a loop to under 6. |
+| A cold step made nine allocations. | Pages, their buffers and places in the line are recycled. | The allocator fell from 13% to 4. With mimalloc alone it was 5. |
+| A page that appends had left behind was dropped. | It stays. A fetch fills it unless it lacks over twice what it has, and an idle disk fills all. | After an ageing without reads, a resume takes 3.3 to 3.7 reads in place of 4.2. |
+| The line for the disk held a third of a second's work, and those that it refused got in by luck. | Its short lane is four times as long. | Under 30,000 functions the reads' p99 is 4 times their median, where it was 10 to 18. |
+
+Keeping stale pages has a price. In the first seconds after a bulk load the closed loop did only 18,000 to 26,000 steps a second, while it filled them.
+
+### What didn't help
+- **A thread that starts the reads** takes a quarter off the loop. By turns within one run it gave 42 and 46 thousand steps a second against 36 and 45, and in another 49 and 49 against 41 and 51. The disk was full too. The commit "Start a busy loop's reads on another thread" has it.
+- **Reading into one huge page** left the kernel's pinning at 2.2%. I had blamed the heads' buffers, and it is more likely the mirror's.
+- **I expected stale slots to explain the slow restart.** They didn't.
+
+## The comparison
+[The manual](../docs/performance.md#a-deep-log) has the table. It is from before the leader's wait, and with the thread that starts reads. In the first two runs, our closed loop came after 19 s of such load that 0.5.0's didn't get.
+
+| | times 0.5.0's, in the two quiet pairs | aim |
+| --- | --- | --- |
+| deep rate | 3.1; 3.3 | 3, and then 5 |
+| closed loop | 1.1; 1.7 | 3: missed |
+| wakes | 6.9; 6.6 | 8: missed |
+| herd | 8.4; 8.9 | 5 |
+| the ageing itself | 0.35; 0.41 | |
+
+This log has half the usual shipments, so that six runs fit in a quarter of an hour. That suits 0.5.0, whose closed loop does 22,000 to 28,000 at full size and 32,000 to 38,000 here.
+The resumes came after the wakes, which mend pages. An ageing with reads would take 0.5.0 ten minutes at full size, so no run has compared the two after one.
+
+**Appends that nothing reads pay for pages and gain nothing.** Each loads and rewrites a head. Skipping that while the loop is busy was rejected by reasoning: the deep job's loops are always busy, and each skipped record costs a read later.
+
+## A kill and a wave
+At 70% of the deep rate a node is killed, and restarted 0.8 s later. The second time the load doubles meanwhile. In both quiet runs no step failed or took 250 ms, and resumes kept a p99 of 8 to 12 ms, at 1.3 reads a step. One run counted a further change of primary, which wasn't traced.
+On four busy cores, waves of four and eight times the rate for 1.6 s took 6.5 and 8.8 s to drain, still at 1.2 reads a step, with no failover and no error. An open loop sheds nothing, so that backlog has to be worked off.
+
+## Other shapes
+Each ran once on four busy cores, so only the counts mean anything. No answer was wrong.
+
+| | reads for a step | for a resume |
+| --- | --- | --- |
+| `--tls --mix heavy`, 30,000 shipments | 1.0 | 2.8, and 5.3 after a restart |
+| 200 shards behind six relays, 40,000 shipments | 1.2 | 3.2. Just after a fault it was 13 to 22, with only 200 pages for a shard, and before the leader's wait. |
+| 3,000 workflows in TypeScript and in Python, woken seven times | | 1.3 to 3.4 for a wake |
+
+Those workflows moved in step, so their records shared blocks, and 0.5.0 took only 0.5 to 1.8 reads for a wake. Pages gain nothing on such a log. The shares of 2% and 30%, and the deep rate through the SDKs, have no figures with pages.
+
+## How it meets the rest
+None of this changes what a page says or a file's format. Healing is an ordinary fill, so trims, holds and erasures meet it as they do any other. It charges no quota, and takes its time from the background's share. Late attempts, restores and upgrades don't meet it.
+
+## Tests
+A story had failed with 4.67 reads for 23 records. Those are three chunks and a head, and one of its 30 fetches went to the replica without pages. It has its 23 records again.
+`TheyMoveWithTheShard` failed for one seed in eight, since it counted a new successor's copying, which it now stops. New tests cover a successor that takes slots too early, and a read that a sweep overtakes.
