@@ -158,9 +158,7 @@ class Quotas(unittest.TestCase):
             eventually(f"{name} is refused", lambda attempt=attempt: FULL in attempt())
 
         eventually(
-            "they are counted",
-            "status shows it",
-            lambda: self.cluster.status()["quotas"][0]["usage"]["stored_bytes"] >> 19,
+            "status shows it", lambda: self.cluster.status()["quotas"][0]["usage"]["stored_bytes"] >> 19
         )
         self.assertRegex(self.do("quota", "list"), r"acme +\d+ +\d+KiB of 1MiB +0KiB +acme/\*")
         urls = [node["http"] + "/metrics" for node in self.cluster.nodes("sequencer")]
