@@ -11,6 +11,7 @@ namespace {
 constexpr int kMaxDoublings = 5;
 constexpr Duration kDiskGrace = 50ms;
 constexpr Duration kMaxAllowance = 2s;
+constexpr Duration kAllowanceForRequests = 300ms;
 constexpr Duration kRestfulInterval = 250ms;
 // How long a new shard waits for the primary that the placement meant it to have.
 constexpr Duration kFirstPrimaryWait = 1s;
@@ -179,14 +180,16 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
 }
 
 // When the other replicas trail too, all are overloaded. A failover would bring every pending append again,
-// to a loop that then falls behind in its turn.
+// to a loop that then falls behind in its turn. And a primary whose requests queue gets its cuts behind
+// them, so it may trail without having gone deaf.
 Duration Failover::allowance_for_load(const ShardState& shard) const {
   if (!progress_.lag(shard.primary)) return {};
   Duration most{};
   for (const Address replica : shard.replicas) {
     if (replica != shard.primary) most = std::max(most, progress_.lag(replica).value_or(Duration()));
   }
-  return std::min(4 * most, kMaxAllowance);
+  const Duration least = progress_.is_strained(shard.primary) ? kAllowanceForRequests : 0s;
+  return std::clamp(4 * most, least, kMaxAllowance);
 }
 
 // The primary has entries that aren't getting ordered, and another primary might do better.

@@ -109,6 +109,7 @@ class Progress {
   Duration patience() const { return std::max(kSilence, 3 * usual_absence_); }
   // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
   std::optional<Duration> lag(Address loop) const;
+  bool is_strained(Address loop) const { return strains_.is_strained(loop); }
   Contact contact(Address loop) const;
   bool live(Address loop) const { return contact(loop) == Contact::kLive; }
   bool heard(Address loop) const { return contact(loop) >= Contact::kHeard; }

@@ -22,4 +22,10 @@ bool Strains::note(const wire::Strain& strain) {
   return 2 * stronger > newest_.size();
 }
 
+bool Strains::is_strained(Address loop) const {
+  const auto found = newest_.find(loop);
+  return found != newest_.end() && clock_.now() - found->second.at <= kFreshFor &&
+         found->second.strain.delayed_percent >= kLeastDelayedPercent;
+}
+
 }  // namespace metalog

@@ -16,6 +16,8 @@ class Strains {
 
   // Keeps it, and says whether it is a weak loop's.
   bool note(const wire::Strain& strain);
+  // Whether many of its requests have just had to wait, whatever the other loops do.
+  bool is_strained(Address loop) const;
 
  private:
   struct Told {
