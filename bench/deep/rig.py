@@ -136,18 +136,22 @@ def add_secret(cluster: Cluster) -> None:
     cluster.run("up")
 
 
-@contextmanager
-def scaled_cluster(setup: Setup) -> Iterator[Rig]:
-    # The log must grow with the loops, and only a cluster can tell how many the flags give.
-    with fresh_cluster(setup.servers, setup.data, setup.up_flags) as trial:
-        live = setup.live_for_a_loop * max(node["loops"] for node in storage_nodes(trial))
+def scaled_settings(live: int) -> list[str]:
     settings = {f"storage.{name}": f"{mib}MiB" for name, mib in RECORD_CACHES_MIB.items()} | {
         "storage.index_cache": f"{INDEX_CACHE_MIB}MiB",
         "storage.index_postings": INDEX_POSTINGS,
         "retention.size": f"{int(live * STEPS_FOR_A_SHIPMENT * KEPT_SHARE) * LOGGED_BYTES // 1024}KiB",
         "retention.ids": "5s",
     }
-    scaled = " ".join(f"--set {name}={value}" for name, value in settings.items())
+    return [f"--set={name}={value}" for name, value in settings.items()]
+
+
+@contextmanager
+def scaled_cluster(setup: Setup) -> Iterator[Rig]:
+    # The log must grow with the loops, and only a cluster can tell how many the flags give.
+    with fresh_cluster(setup.servers, setup.data, setup.up_flags) as trial:
+        live = setup.live_for_a_loop * max(node["loops"] for node in storage_nodes(trial))
+    scaled = " ".join(scaled_settings(live))
     with fresh_cluster(setup.servers, setup.data, f"{scaled} {setup.up_flags}") as cluster:
         if setup.tls:
             add_secret(cluster)

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "scale"))
+sys.path += [str(Path(__file__).resolve().parents[1] / folder) for folder in ("scale", "deep")]
 from host import Host
 from launch import launch, names_in
 from phases import PHASES, Drill
@@ -35,6 +35,9 @@ def parse() -> argparse.Namespace:
     )
     parser.add_argument("--load", type=float, default=0.6, help="the share of that peak to begin with")
     parser.add_argument("--keep", type=int, default=20, help="seconds of the log to keep")
+    parser.add_argument(
+        "--deep", type=int, default=0, metavar="N", help="age N held shipments first, with small caches"
+    )
     parser.add_argument("--seconds", type=float, default=10, help="how long the flood and the loss last")
     parser.add_argument("--until", choices=PHASES, metavar="PHASE", help="the last phase to run")
     parser.add_argument("--limit", type=int, default=900, help="seconds after which it is cut short")

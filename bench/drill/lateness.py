@@ -24,14 +24,14 @@ class Phase:
 
 
 class Timeline:
-    """Of all tenants but the flooder, by the tick."""
+    """Of the steady tenants, by the tick."""
 
     def __init__(self, start: float, results: list[dict[str, Any]]) -> None:
         self.arrivals: Counter[int] = Counter()
         self.late: Counter[int] = Counter()
         self.longest_wait_ms: dict[int, float] = {}
         for result in results:
-            if result["tenant"] in ("peak", "flood"):
+            if result["tenant"] in ("ageing", "peak", "flood", "wave"):
                 continue
             columns = (
                 result["timeline"][name]
@@ -104,6 +104,10 @@ def report(
                 for kind in _KINDS
             ),
         )
+    if waves := [result for result in results if result["tenant"] == "wave"]:
+        resumes, errors = (sum(wave[name] for wave in waves) for name in ("steps", "errors"))
+        seconds = max(wave["seconds"] for wave in waves)
+        print(f"the wave: {resumes:,} resumes in {seconds:.1f} s, with {errors:,} errors")
     wrong = sum(result["wrong_answers"] for result in results)
     print(
         f"wrong answers: {wrong}", *(one for result in results for one in result["wrong_examples"]), sep="\n"

@@ -32,6 +32,7 @@ _RESULTS_PORT = 7398
 _DOMAINS = 3
 _REST_S = 2
 _FLOOD_IN_PEAKS = 3
+_WAVES_SHARE = 0.25  # Of a deep log's shipments. Two thirds of those resume.
 
 
 class _LastPhaseEnded(Exception):
@@ -60,6 +61,8 @@ class Drill:
         arguments, host = self._arguments, self._host
         behind_s = self._meeting.compare_clocks().behind_s
         self._found()
+        if arguments.deep:
+            self._age()
         peak = arguments.peak or self._measure_peak()
         failure = None
         try:
@@ -147,11 +150,10 @@ class Drill:
         nodes += [f"{role}{number}" for role in ("storage", "engine") for number in hosts]
         self._host.install_config("[[node]]".join([self._header, *(self._sections[node] for node in nodes)]))
 
-    def _engines(self) -> list[str]:
-        """Its own, and those of its two neighbours in the other domains."""
-        numbers = (
-            self._own - self._own % _DOMAINS + (self._own + step) % _DOMAINS for step in range(_DOMAINS)
-        )
+    def _engines(self, host: int | None = None) -> list[str]:
+        """The host's own, and those of its two neighbours in the other domains."""
+        own = self._own if host is None else host
+        numbers = (own - own % _DOMAINS + (own + step) % _DOMAINS for step in range(_DOMAINS))
         return ["tls://" + tomllib.loads(self._sections[f"engine{number}"])["address"] for number in numbers]
 
     def _add_load(self, hosts: Container[int], rate: float) -> None:
@@ -165,6 +167,17 @@ class Drill:
         if self._own in self._first:
             self._host.start(f"storage{self._own}", f"engine{self._own}")
         self._command([0], "status", "--check")
+
+    def _age(self) -> None:
+        """The last hosts get a second load in the shrink."""
+        deep, hosts = self._arguments.deep, len(self._all)
+        self._host.age(
+            self._engines(self._own % len(self._first)),
+            loads=2 if self._own in self._last else 1,
+            live_of_a_load=deep * (1 - _WAVES_SHARE) / (hosts + len(self._last)),
+            wave=int(deep * _WAVES_SHARE / hosts) + 1,
+        )
+        self._wait_for_all()
 
     def _measure_peak(self) -> float:
         rate = self._host.measure_peak(self._engines()) if self._own in self._first else 0
@@ -212,7 +225,11 @@ class Drill:
             self._wait_for_all()
             if self._own in lost:
                 self._host.freeze()
+            resumes = self._arguments.deep and self._own not in lost
+            wave = self._host.start_wave(self._engines()) if resumes else None
             time.sleep(self._arguments.seconds)
+            if wave:
+                self._host.finish_functions(wave)
         with self._phase("get it back"):
             if self._own in lost:
                 self._host.restart(gently=False)

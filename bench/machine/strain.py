@@ -3,7 +3,8 @@
 
 The peak is the rate of a closed loop. Each scenario then offers a share of it in an open loop, and begins its
 trouble after four seconds. Latencies are in ms, by the second in which the operation began. "Its work" is
-that of the shards whose primaries the trouble hits, and the other figures leave it out. For example:
+that of the shards whose primaries the trouble hits, and the other figures leave it out. `in-a-row` pauses one
+of a shard's nodes, kills the next and wipes the third. For example:
 
     strain.py --up "--cores 32" killed-storage flood
 """
@@ -29,6 +30,8 @@ _WARMUP_S = 10  # Longer than the log is kept, so that memory has settled.
 _CALM_S = 4
 _DOWN_S = 1.5
 _STUTTER_S = 6
+_BETWEEN_FAULTS_S = 7
+_MOST_LATE_S = 0.3
 _MEMORY_BACK_S = 60
 _FLOOD_CONNECTIONS = 70
 
@@ -64,6 +67,14 @@ def _stutter(cluster: Cluster, nodes: list[Json]) -> None:
         time.sleep(0.04)
 
 
+def _in_a_row(cluster: Cluster, nodes: list[Json]) -> None:
+    _pause(cluster, nodes[:1])
+    time.sleep(_BETWEEN_FAULTS_S)
+    _kill(cluster, nodes[1:2])
+    time.sleep(_BETWEEN_FAULTS_S)
+    _wipe(cluster, nodes[2:3])
+
+
 def _victims(status: Json, kind: str) -> list[Json]:
     if kind == "shard":
         return [node for node in status["nodes"] if node["name"] in status["shards"][0]["replicas"]]
@@ -81,7 +92,7 @@ _SCENARIOS = {
     f"{name}-{victim}": (fault, victim)
     for name, fault in _FAULTS.items()
     for victim in ("storage", "shard", "relay", "follower", "leader")
-} | {"wiped-storage": (_wipe, "storage")}
+} | {"wiped-storage": (_wipe, "storage"), "in-a-row": (_in_a_row, "shard")}
 
 
 def _memory_mb(cluster: Cluster) -> dict[str, float]:
@@ -105,11 +116,21 @@ def _is_whole(cluster: Cluster) -> bool:
     return True
 
 
+def _late_seconds(timeline: Json) -> float:
+    ticks = zip(timeline["arrivals"], timeline["timely"], strict=True)
+    return float(
+        sum(1 - timely / arrivals for arrivals, timely in ticks if arrivals) * timeline["tick_ms"] / 1000
+    )
+
+
 def _judge(scenario: str, result: Json, length: float, peak: float) -> list[Verdict]:
     trouble = Trouble(result, _CALM_S, _CALM_S, _CALM_S + length)
     match scenario.split("-"):
         case ["flood"]:
             return trouble.flood(peak)
+        case ["in", "a", "row"]:
+            late = _late_seconds(result["timeline"])
+            return [Verdict(late <= _MOST_LATE_S, f"at most {_MOST_LATE_S} late seconds: {late:.3f}")]
         case ["calm"]:
             return trouble.near_calm("with no fault", "p99", "p999")
         case ["stuttering", _]:
@@ -125,9 +146,10 @@ def _strain(cluster: Cluster, scenario: str, options: argparse.Namespace) -> Non
     before = _status(cluster)
     fault, kind = _SCENARIOS.get(scenario, (None, ""))
     victims = _victims(before, kind)
-    names = [node["name"] for node in victims]
+    names = [node["name"] for node in victims if fault is not _in_a_row]
     floods = scenario == "flood"
-    length = options.flood_seconds if floods else _DOWN_S
+    lengths = {"flood": options.flood_seconds, "in-a-row": 3 * _DOWN_S + 2 * _BETWEEN_FAULTS_S}
+    length = lengths.get(scenario, _DOWN_S)
     seconds = int(_CALM_S + length + (options.after or (_MEMORY_BACK_S if floods else 10)))
     start = time.time() + 1
     flags = f"{options.bench} --rate {options.share * options.peak} --seconds {seconds} --window 1"
@@ -152,7 +174,7 @@ def _strain(cluster: Cluster, scenario: str, options: argparse.Namespace) -> Non
         time.sleep(max(0, _CALM_S - now()))
         if fault is not None:
             fault(cluster, victims)
-        if kind == "storage":
+        if kind == "storage" or fault is _in_a_row:
             while not _is_whole(cluster) and now() < seconds:
                 time.sleep(0.2)
             ended = f"it is whole again under load, by {seconds} s: at {now():.1f}"
