@@ -213,9 +213,11 @@ void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& 
 
 Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,
                         std::span<const Operation* const> operations) {
-  constexpr size_t kUsualFrameBytes = 160;
+  size_t likely_bytes = 160;
+  for (const KeyState& key : keys) likely_bytes += key.key.size() + key.state.json.size();
+  for (const Operation* operation : operations) likely_bytes += operation->op.size();
   std::string body;
-  body.reserve(kUsualFrameBytes + keys[0].key.size() + keys[0].state.json.size() + operations[0]->op.size());
+  body.reserve(likely_bytes);
   append_all(body, {R"({"turn":")", turn.text(), "\","});
   if (date.since) append_all(body, {R"("since":)", *date.since, ","});
   append_states(body, keys);
