@@ -45,6 +45,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [page-store](page-store.md): How the files and the table of tag pages survive a restart, lose erased data, and give up their room.
 - [passes-that-wait](passes-that-wait.md): A costly pass over the held tags takes only the stretch of which little is still held.
 - [one-sweep](one-sweep.md): A pass over the held tags sorts its work on the disk, and so reads the log once.
+- [ten-million-tags](ten-million-tags.md): What walked all held tags or grew with them: lists, the census, purges and the rests between passes.
 - [warm-failovers](warm-failovers.md): How pages reach a successor, and how a gateway's fetches reach pages.
 - [a-deep-loop](a-deep-loop.md): 220M records in one loop, killed, damaged and resumed, and what follows for 30 TB.
 - [wider-id-hashes](wider-id-hashes.md): Keeping 64 bits of a request ID's hash, without indexing old logs again.

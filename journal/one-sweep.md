@@ -32,3 +32,35 @@ The shards of a loop share its blocks. So each pass tells the loop's reader wher
 | trims, holds, quotas and late attempts | A tag is judged as before, and its hold still follows its copies. A parked tag could always wait for any time. |
 
 A third of the random runs give a pass 1 KiB of memory, so nearly all their passes spill.
+
+## Figures
+These are measured by the servers' counters, once each, on four cores of a machine whose load average was 40 to 90. The times include a wait of 15 s, and are rough.
+
+```sh
+bench/deep/many_held.py --only pass --steps 3000000   # or 6,000,000 and 12,000,000
+```
+
+| held tags | their log | read from it | sorted | written | seconds |
+| --- | --- | --- | --- | --- | --- |
+| 2.5 million, before | 0.35 GB | 11.66 GB | | 0.78 GB | 75 |
+| **2.5 million** | 0.35 GB | **0.35 GB** | | 0.78 GB | 27 |
+| 5 million | 0.70 GB | 0.71 GB | 1.69 GB | 1.56 GB | 56 |
+| 10 million | 1.41 GB | 1.45 GB | 3.40 GB | 3.12 GB | 87 |
+
+On the deep job's log (`bench/deep/passes.py --live 90000`), the loop read 1.5 bytes for each that it freed, with the scratch files and the scrub. The passes alone read about 1.15, as before, since each of those already fitted in a gathering or two. The index's reads aren't counted.
+
+The last row frees 3.2 GB with its garbage, and reads 4.9 GB with the scratch file, which is 1.5 too. **But where the tags are this small, a pass gains almost nothing,** since it writes 3.1 GB of copies. A stored hold takes 180 bytes, and the plan counts only the records.
+
+## Where the time goes
+The pass of ten million tags took 72 s after its wait, and 68 s of CPU. It moves about 13 GB with the index's files, which a disk of 1 GB/s does in 13 s. So it is five times its limit, and the CPU is the reason.
+This is one profile of two million, over all of storage's threads:
+
+| | share |
+| --- | --- |
+| listing and judging the tags, and finding their records in the index | 28% |
+| building the copies, and indexing them | 14% |
+| the index's flushes and merges, for about five postings a tag | 17% |
+| the kernel, mostly writes and syncs | about 30% |
+| the gathering itself | under 3% |
+
+No part is large. What would halve it is a stored hold of one posting and fewer bytes, which needs another format of the held files.

@@ -47,9 +47,9 @@ All by reasoning.
 A trim of such a log used to read it fifty times, to free nothing. Now no pass begins while it is nearly all held, and its records stay where they are. Once half is garbage, or room is short, that pass still comes.
 
 With five million such tags it took 50 s, and read their 0.7 GB 33 times (measured once, by `bench/deep/many_held.py --steps 6000000 --garbage --up="--set storage.live=0"`). A tag that waits for its gathering takes three times its record's memory, so there were many gatherings.
-The held files then had 1.6 GB, because each tag's hold is stored too. So that pass freed nothing, and the plan would do better to count a hold's size. Only a copy in the log's order would end the repeated reads.
+The held files then had 1.6 GB, because each tag's hold is stored too. So that pass freed nothing, and the plan would do better to count a hold's size. [One sweep](one-sweep.md) has since ended the repeated reads.
 
 ## How it meets the rest
 The plan only puts passes off, and nothing but free space waits for one. Erasures purge the log and the held files as before. A replica follows a peer that has freed more, and a damaged held file or a full disk ends the wait. A restart forgets the goal, and finds it again from the samples.
-A list of held tags, and so the quotas' census, reads each tag's name. That now takes a random read of the log for more of them, where the held file had them in order. Listing a million tags took 55 s and read 3.5 GB while they were in the log, and 20 s after their pass (measured once, on busy cores). A census comes after each trim, so with quotas and millions of held tags it never rests. That is still open.
+A list of held tags, and so the quotas' census, reads each tag's name. That now takes a random read of the log for more of them, where the held file had them in order. Listing a million tags took 55 s and read 3.5 GB while they were in the log, and 20 s after their pass (measured once, on busy cores). A census comes after each trim, so with quotas and millions of held tags it never rests. [That has been mended](ten-million-tags.md#lists-and-the-census).
 `status` counts as held only what passes have copied. A third of the random runs let every pass wait.

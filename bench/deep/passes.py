@@ -30,13 +30,14 @@ def main() -> None:
     )
     with scaled_cluster(setup) as rig:
         steps = rig.live * STEPS_FOR_A_SHIPMENT // SLICES_OF_A_TURN
-        print("GB: appended, freed, read from the log, written to held files, and stored in both")
+        print("GB: appended, freed, read with scratch files, written to held files, and stored in both")
         for done in range(1, given.turns * SLICES_OF_A_TURN + 1):
             rig.bench(f"--functions 1600 age --steps {steps}")
             now = rig.cluster.metrics("storage")
             appended = done * steps * LOGGED_BYTES
             stored = now["log_stored_bytes"]
-            read, written = now["log_disk_read_bytes_total"], now["storage_held_written_bytes_total"]
+            read = now["log_disk_read_bytes_total"] + now.get("storage_held_spilled_bytes_total", 0)
+            written = now["storage_held_written_bytes_total"]
             row = (
                 appended,
                 max(appended - stored, 0),
