@@ -103,6 +103,8 @@ That now takes `placed/CALL`. So a limited step that keeps failing adds a record
 | keeps the lost dispatcher's limits shut for one timeout | Right, but every dispatcher that starts searches. A service that erases each workflow after its end would stop at every restart. |
 | **does that only if some heartbeat says that a dispatcher has lately been lost** | Chosen. A newcomer inherits the doubt from the last heartbeat. Below cluster version 3 there is always doubt. |
 
+A crash once shut a limit for 70 s. That fits this wait, with a timeout of 60 s and a takeover, but it wasn't reproduced.
+
 With erasures in `RandomLimits`, 4 of about 70 seeds still failed, since a gateway's own 200 freed the place of an erased workflow's call. Only the timeout does now.
 One of 300 more showed an older fault. A dispatcher that was stopped before it had read the last heartbeat wrote a farewell that named no members, and its next boot took that for the word of a lone one.
 

@@ -45,6 +45,17 @@ A call that comes with a place borrows another only while at most half of the li
 | errands | They get none. |
 | a changed limit | Open loans go on for up to five seconds. |
 
+## Figures
+These are medians of three runs of `bench/peers/workflows.py --only limited`, as [for the shortcut](shortcuts.md#where-the-time-goes), with a limit of 10,000 (measured).
+
+| the function's CPU for five steps, µs | no limit | a limit | ratio | the ratio with 0.5.0's SDK |
+| --- | --- | --- | --- | --- |
+| TypeScript | 396 | 406 | 1.03 | 3.2 |
+| asyncio | 1,955 | 2,124 | 1.09 | 3.4 |
+
+The servers' ratios are 1.04 and 1.07. With 256 in flight on a busy machine, a limit of 400 cost 1.6 to 1.7 times, since only 200 can be lent. One of 260 lends nothing, and costs about what it did in 0.5.0.
+A burst that fills a limit stops its loans for ten seconds.
+
 ## Checks
 `RandomLoans` keeps a limit a third full, and floods it whenever it freezes, restarts or stops a dispatcher. Its third kind adds gateways, dropped steps, forced ends and erasures. No step was over the limit in 180 seeds of each kind (simulated).
 Four planted faults were each found by it or by the stories: ignoring a lost dispatcher's entry, not holding the tag, freeing a loan that wasn't repaid, and leaving out the five seconds.

@@ -29,14 +29,19 @@ Canaries take their parts of the hash first, so one whose share grows keeps its 
 Each version has its own queues and throttle, so a dead one slows no other. The price is that `concurrency` is for each version. Heartbeats name only prefixes.
 
 ## Ten releases
-`tests/sdk/test_releases.py --seconds 4 --rate 100` ran once, on four cores of a busy machine, with three killed functions and two killed engines. These are the times from a signal to the next step's record.
+`tests/sdk/test_releases.py --seconds 4 --rate 100` ran twice, on six cores of a 32-core EPYC, with three killed functions and two killed engines. These are the p99s of the times from a signal to the next step's record, in ms (measured). The target was three times the calm one.
 
-| | calm: p50, p99 | during the releases: p50, p99, most |
-| --- | --- | --- |
-| with versions | 18, 65 ms | 23, 384, 407 ms |
-| with one URL, behind a balancer in Python | 104, 523 ms | 296, 3,637, 3,687 ms |
+| | calm | all releases | of those: no crash | an engine's crash | a function's crash |
+| --- | --- | --- | --- | --- | --- |
+| with versions | 49, 46 | 282, 221 | 66, 60 | 61, 55 | 505, 398 |
+| with one URL, behind a balancer in Python | 105, 123 | 403, 448 | 366, 442 | 333, 548 | 474, 382 |
 
-On the same machine, a workflow of three steps took 30 ms from its start to its result, 33 ms with one version, and 32 ms with seventy. Those are medians of 300 each, one at a time and interleaved. The cost in throughput is unmeasured.
+**The target is missed over all releases,** with five to six times the calm p99 for versions. It is met there but for a function's crash. The test gives a version one process, so its wakes wait until Python has started again, which took 240 to 400 ms on a busy machine. With one URL it is missed without a crash too, which wasn't traced.
+
+Two other causes are gone. A restarted dispatcher waited up to 500 ms for the others' next heartbeat, and they now answer its first at once. And the test sent its last signals in one burst.
+An engine that stays down still costs its workflows the 2.5 s of a takeover.
+
+On four cores of a busy machine, a workflow of three steps took 30 ms from its start to its result, 33 ms with one version, and 32 ms with seventy. Those are medians of 300 each, one at a time and interleaved. The cost in throughput is unmeasured.
 
 ## Where this meets other features
 | feature | what happens |
