@@ -36,7 +36,7 @@ Each version has its own queues and throttle, so a dead one slows no other. The 
 | with versions | 49, 46 | 282, 221 | 66, 60 | 61, 55 | 505, 398 |
 | with one URL, behind a balancer in Python | 105, 123 | 403, 448 | 366, 442 | 333, 548 | 474, 382 |
 
-**The target is missed over all releases,** with five to six times the calm p99 for versions. It is met there but for a function's crash. The test gives a version one process, so its wakes wait until Python has started again, which took 240 to 400 ms on a busy machine. With one URL it is missed without a crash too, which wasn't traced.
+**The target is missed over all releases,** with five to six times the calm p99 for versions. It is met there but for a function's crash. The test gives a version one process, so its wakes wait until Python has started again, which took 240 to 400 ms on a busy machine. Importing the SDK is 95 ms of that. With one URL it is missed without a crash too, which wasn't traced.
 
 Two other causes are gone. A restarted dispatcher waited up to 500 ms for the others' next heartbeat, and they now answer its first at once. And the test sent its last signals in one burst.
 An engine that stays down still costs its workflows the 2.5 s of a takeover.
