@@ -187,10 +187,14 @@ TEST_F(Standby, HostThatWasDownJoinsAtThePromotionsPoint) {
   late.follower->crash();
   append("orders", 3);
   ASSERT_TRUE(catch_up());
+  const auto earlier = bucket.objects;
+  append("lost", 3);
+  ASSERT_TRUE(catch_up());
+  // The last objects land after the decision.
+  auto later = std::exchange(bucket.objects, earlier);
   ASSERT_TRUE(standby.handover(true).ask());
   const backup::Goal goal = **standby.handover(true).decide(7);
-  append("lost", 3);
-  cluster.run_for(1s);
+  bucket.objects.merge(later);
   ASSERT_GT(find()->name().index, goal.point.name.index);
   standby.restart(late, Ending::kPowerLoss);
   ASSERT_TRUE(standby.start_cluster());
