@@ -106,6 +106,5 @@ The limit is one checksum and one send of a step's 345 bytes: 0.5 µs for MD5 at
 An object is now encoded in one pass, and its filter takes only the tags' cheap hash. MD5 stays, at about two fifths of what is left. SeaweedFS 4.18 stored an object with a wrong CRC32, CRC32C, CRC64, SHA-1 or SHA-256, signed or not, and refused only a wrong MD5 (measured). A damaged put would otherwise show only at a restore.
 
 ## Left to do
-- An erasure spares a held copy by a digest of its ID and data, since a copy has lost its place in the log. So it also spares an older record with the same bytes, which only a restore can bring back (seed 12413 of the random runs, simulated). A log's entries don't show their numbers. The purge would have to find such records through the home shard's index, and tell the shards of their links.
 - Compression, which needs a new version of the objects.
 - No test has used AWS itself, or any credentials but static keys.

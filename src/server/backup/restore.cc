@@ -8,6 +8,7 @@
 #include "server/backup/old_metalogs.h"
 #include "server/backup/pieces.h"
 #include "server/backup/restored_placement.h"
+#include "server/backup/twins.h"
 #include "server/ordering/carrier.h"
 #include "server/sequencer/placement/placement.h"
 #include "server/sequencer/raft/log.h"
@@ -162,12 +163,25 @@ class StorageRestore final : public Restore {
 
   void copy_markers() {
     while (held_ || begin_next_shard()) {
+      if (!twins_.contains(replicas_.back().shard)) return search_for_twins(replicas_.back().shard);
       if (!readers_.back().is_at_log()) return copy_chunk(readers_.size() - 1);
       if (!held_->flushed()) return;
       end_markers();
     }
     log_->limit_segments(storage::segment_limit(options_.state, replicas_.size()));
     stage_ = Stage::kCopyingLogs;
+  }
+
+  void search_for_twins(ShardId shard) {
+    const auto found = std::make_shared<std::set<Offset>>();
+    const auto search = [this, shard, found]() -> Status {
+      auto twins = find_twins(options_.folder, options_.manifest, shard, options_.carried.erasures);
+      if (twins) *found = std::move(*twins);
+      return twins ? Status() : twins.failure();
+    };
+    job_.start(search, [this, shard, found](const Status& status) {
+      status ? void(twins_[shard] = std::move(*found)) : end(status);
+    });
   }
 
   // A segment is freed once all of it is trimmed. So the shards are merged by age, as they were written.
@@ -204,7 +218,8 @@ class StorageRestore final : public Restore {
     for (const Marker& marker : reader.markers()) storage::add_marker(*index_, shard, marker);
     if (held_) CHECK(held_->add_chunks(reader.held_chunks()));
     for (const Batch& batch : reader.batches()) {
-      log_->append(batch);
+      std::string redacted;
+      log_->append(without_twins(batch, twins_.at(shard), redacted));
       estimate_.add(batch);
     }
     if (options_.on_progress) options_.on_progress(reader.chunk_bytes());
@@ -257,7 +272,8 @@ class StorageRestore final : public Restore {
   Time had_room_at_ = env_.now;
   size_t copied_erased_tags_ = 0;
   std::vector<storage::SavedReplica> replicas_;
-  std::deque<ShardReader> readers_;        // One for each of them.
+  std::deque<ShardReader> readers_;  // One for each of them.
+  std::map<ShardId, std::set<Offset>> twins_;
   std::optional<storage::HeldFile> held_;  // Of the last, while it is copied.
 };
 

@@ -159,7 +159,8 @@ Lookup Boundaries::look_at(Search& search, const Posting& posting) {
   Lookup lookup = history_.read(erasure.tag, posting, entry);
   if (lookup != Lookup::kReady || entry.record.tag != search.tag) return lookup;
   if (is_copy(posting.location)) {
-    erasure.spared.push_back(digest_of_copy(entry.record));
+    const bool is_whole = context_.state().version() >= kThirdClusterVersion;
+    erasure.spared.push_back(is_whole ? digest_of_whole_copy(entry.record) : digest_of_copy(entry.record));
     return lookup;
   }
   if (lookup = context_.log.find_batch(posting.location.position, batch); lookup != Lookup::kReady)

@@ -11,9 +11,8 @@ bool is_redacted(const Entry& entry) {
 }
 
 bool spares(const Erasure& erasure, const Entry& entry, const Batch& batch) {
-  return !erasure.spared.empty() &&
-         (std::ranges::binary_search(erasure.spared, digest_of(entry, batch)) ||
-          std::ranges::binary_search(erasure.spared, digest_of_copy(entry.record)));
+  return !erasure.spared.empty() && (std::ranges::binary_search(erasure.spared, digest_of(entry, batch)) ||
+                                     spares_as_copy(erasure, entry.record));
 }
 
 // For a record or a link of the erasure's tag.
@@ -34,6 +33,15 @@ uint64_t digest_of(const Entry& entry, const Batch& batch) {
 }
 
 uint64_t digest_of_copy(const RecordView& record) { return hash64(record.data, hash64(record.id)); }
+
+uint64_t digest_of_whole_copy(const RecordView& record) {
+  return hash64(record.also, digest_of_copy(record));
+}
+
+bool spares_as_copy(const Erasure& erasure, const RecordView& record) {
+  return std::ranges::binary_search(erasure.spared, digest_of_copy(record)) ||
+         std::ranges::binary_search(erasure.spared, digest_of_whole_copy(record));
+}
 
 bool Redactor::covers_record(const Entry& record, const Batch& batch, Offset offset) const {
   const Erasure* erasure = erasures_.find(hasher_(record.record.tag));

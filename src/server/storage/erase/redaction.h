@@ -14,8 +14,13 @@ namespace metalog::storage {
 // bytes. Only a record without links needs its batch.
 uint64_t digest_of(const Entry& entry, const Batch& batch = {});
 // The same for a held copy, which has lost its place. It also names any earlier record with that ID and data.
-// Erasures have these from the second cluster version on.
+// Erasures have these in the second cluster version.
 uint64_t digest_of_copy(const RecordView& record);
+// From the third on they have these, which name only a *twin*: an earlier record that also has the same
+// further tags. A hold on any of them keeps the ID, so no twin can be read unless a restore brings it back.
+uint64_t digest_of_whole_copy(const RecordView& record);
+// Whether the erasure has either digest of it.
+bool spares_as_copy(const Erasure& erasure, const RecordView& record);
 
 // What the log is told of each record's and link's home tag.
 inline uint64_t sweep_key(const TagKey& tag) { return tag.high; }
