@@ -72,7 +72,7 @@ The resumes came after the wakes, which mend pages. An ageing with reads would t
 **Appends that nothing reads pay for pages and gain nothing.** Each loads and rewrites a head. Skipping that while the loop is busy was rejected by reasoning: the deep job's loops are always busy, and each skipped record costs a read later.
 
 ## A kill and a wave
-At 70% of the deep rate a node is killed, and restarted 0.8 s later. The second time the load doubles meanwhile. In both quiet runs no step failed or took 250 ms, and resumes kept a p99 of 8 to 12 ms, at 1.3 reads a step. One run counted a further change of primary, which wasn't traced.
+At 70% of the deep rate a node is killed, and restarted 0.8 s later. The second time the load doubles meanwhile. In both quiet runs no step failed or took 250 ms, and resumes kept a p99 of 8 to 12 ms, at 1.3 reads a step. One run counted a further change of primary. Where that was repeated, the logs showed no failover of a living node, and it ended once the script waited for the balancing after the previous restart.
 On four busy cores, waves of four and eight times the rate for 1.6 s took 6.5 and 8.8 s to drain, still at 1.2 reads a step, with no failover and no error. An open loop sheds nothing, so that backlog has to be worked off.
 
 ## Other shapes
@@ -80,11 +80,12 @@ Each ran once on four busy cores, so only the counts mean anything. No answer wa
 
 | | reads for a step | for a resume |
 | --- | --- | --- |
+| `--mix wide`, aged with reads, 70,000 shipments, a new seed | 1.1, 1.2 and 1.4 with 2%, 10% and 30% of resumes, and 0.8 in wakes | 2.5, and 2.6 after a restart or a failover |
 | `--tls --mix heavy`, 30,000 shipments | 1.0 | 2.8, and 5.3 after a restart |
 | 200 shards behind six relays, 40,000 shipments | 1.2 | 3.2. Just after a fault it was 13 to 22, with only 200 pages for a shard, and before the leader's wait. |
 | 3,000 workflows in TypeScript and in Python, woken seven times | | 1.3 to 3.4 for a wake |
 
-Those workflows moved in step, so their records shared blocks, and 0.5.0 took only 0.5 to 1.8 reads for a wake. Pages gain nothing on such a log. The shares of 2% and 30%, and the deep rate through the SDKs, have no figures with pages.
+Those workflows moved in step, so their records shared blocks, and 0.5.0 took only 0.5 to 1.8 reads for a wake. Pages gain nothing on such a log. The deep rates at 2% and 30%, through the SDKs, and on 32 cores have no timed figures with pages.
 
 ## How it meets the rest
 None of this changes what a page says or a file's format. Healing is an ordinary fill, so trims, holds and erasures meet it as they do any other. It charges no quota, and takes its time from the background's share. Late attempts, restores and upgrades don't meet it.

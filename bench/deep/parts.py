@@ -21,6 +21,8 @@ QUIET_READS_PER_S = 500
 LONGEST_WAIT_FOR_QUIET_S = 20
 SHARE_OF_RATE_AT_KILLS = 0.7
 WAVE_TIMES_THE_RATE = 2
+# A node that has returned gets shards back meanwhile, which would count as failovers.
+BALANCED_AFTER_S = 5
 
 
 def last_late_second(timeline: Report) -> float:
@@ -196,7 +198,7 @@ class Parts:
         load = f"--rate {rate} --functions 200 --cold {HEADLINE_SHARE} --warmup 0"
         begins, lasts = self.seconds / 10, self.seconds / 10
         self.rig.cluster.run("up --timeout 600")
-        self.rig.bench(f"{load} --seconds {self.seconds / 4}")
+        self.rig.bench(f"{load} --seconds {max(self.seconds / 4, BALANCED_AFTER_S)}")
         victim = victim or self.busiest()
         self.epochs = self.rig.epochs()
         due_failovers = len(self.shards_on(victim))
