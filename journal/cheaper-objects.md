@@ -78,3 +78,7 @@ A job that is refused fails the call, since a list of results that nobody checks
 | quotas | A batch of new jobs is one append, and is refused whole. |
 | late attempts | The batch and each single put carry the call's date. A job without an ID gets one from the call's. An acknowledgement names its receipts. |
 | dead letters | A repeated ID takes the way of `put`, which puts a taken letter back. |
+
+## Figures that weren't measured again
+The manual's table of clients was from before 0.2.0, and no quiet machine was free to repeat it. `bench/sdk/run` then gave 107,000 to 137,000 operations a second in Python, and 348,000 to 381,000 in Node. `bench/machine/paths.py` gave 45,000 appends or 64,000 reads for one thread of HTTP.
+Three runs by turns with 0.5.0, on four cores of a busy machine, show the callers' CPU for an operation. Python's `gather` took 11.2 to 12.7 µs against 10.7 to 12.0, its asyncio tasks 14.3 to 18.1 against 10.7 to 13.9, and Node 3.5 to 4.2 against 3.8 to 4.4. So asyncio may have become slower.
