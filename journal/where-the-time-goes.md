@@ -8,6 +8,8 @@ bench/scale/launch.py --hosts hosts calm --binary $PWD/build/bin/metalog --dir /
   --rate 0 --function-hosts 612 --warmup 6 --trim 4 --seconds 10 --skeleton "$PWD/build/bin/skeleton reporters=1 gateways=0 seconds=3"
 ```
 
+In short, a step takes 1.7 to 2.0 times what its hops need on the loaded network, and 2.6 to 3.1 times on the idle one. [The last table](#the-third-cluster) is of the finished build, and [the end](#what-stands-in-the-way) says what stands in the way.
+
 ## The first cluster
 The question was where a step's time goes, how far that is from the hardware's limit, and what this release (46ae4405) gains over 0.5.0.
 One machine has no network delay, and fewer machines would hide the leader's load, so it took the whole shape.
@@ -153,10 +155,95 @@ The hard case ran again, for 30 s each, with 80,000 functions and 5.4M held ship
 | this release | 386; 398 with eight times the memory for pages | 789; 914 | had 2; 8 |
 | without pages | 585, and 90 to 250 for its last 4 s | 629 | kept all 8 |
 
-**That was a regression.** The weak node deferred nearly every request, against one in twenty at the median, and served a third of the median's work. But requests now wait in a line of their own, so its reports were on time and it never looked slow.
+**That is a regression, and I first blamed the wrong half of it.** The weak node deferred nearly every request, against one in twenty at the median, and served a third of the median's work. But requests wait in a line of their own, so its reports were on time and it didn't look slow.
 In a closed loop all functions then gather at its shards.
 
 Moving primaries off any loop with a line would bring back the failovers that floods used to cause. So each loop now tells the leader its work and the share of its requests that waited. It counts as slow if a third of them wait although most loops do more with ease. A hot shard's loop does more than the others, and in a flood all have lines.
 With one of six loops five times slower, the rate went from 56,000 steps a second to 92,000 (simulated). The node gets its primaries back after each probation, as any slow one does.
 
 Neither rule stores anything or changes what a move does, so trims, holds, erasures, restores, quotas and late attempts meet only the handovers and failovers that they met before. Both messages wait for cluster version 3. The random runs have both.
+
+## The third cluster
+The question was what a39572b4 gets by turns with 0.5.0, and whether the rule for weak nodes works on real ones. The hosts were a little quieter. Runs had 10 s of warm-up.
+
+### Beside 0.5.0
+These are thousands of steps/s, in the order of the runs. None had a wrong answer or a failed call.
+
+| load | 0.5.0 | a39572b4 | each pair's ratio | target |
+| --- | --- | --- | --- | --- |
+| serial | 733; 586; 539 | 907; 856; 741 | 1.24; 1.46; 1.37 | 1.4: narrowly missed by the pairs' median, and met by the medians' ratio of 1.46 |
+| overlapped | 785; 700; 903 | 1,165; 1,046; 1,214 | 1.49; 1.49; 1.34 | 2M: missed |
+| held | 546; 507; 366 | 663; 659; 763 | 1.21; 1.30; 2.08 | |
+| the skeleton, before each serial pair | | 1,218; 1,351; 744 | | |
+| 160,000 functions | 1,063 | 1,054 | 0.99 | |
+| 80,000 functions and 5.4M held shipments | 662 | 370, and 408 without the rule for weak nodes | **0.56** | |
+
+The lead moved in none of the serial runs, since the leader was steady from the start. So those ratios have no gain from that rule.
+
+### The second table
+It is of the middle serial run.
+
+| ms | mean | median | 90% | p99 | last | steps/s | 10M steps take |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a bare round trip, idle | 2.7 | 2.4 | 3.8 | 7.2 | 17 | | |
+| the same, under the load | 4.8 | 3.3 | 9.5 | 24 | 61 | | |
+| a bare sync | 0.15 | 0.12 | 0.22 | 0.5 | 1.8 | | |
+| **the limit:** 11 idle hops and 2 syncs (calculated) | 14.9 | | | | | 2.68M | 3.7 s |
+| the same with hops under the load (calculated) | 26.8 | | | | | 1.49M | 6.7 s |
+| the skeleton | 29.5 | | | | | 1.35M | 7.4 s |
+| **a step** | **46.4** | 41 | 69 | 134 | 514 | **0.86M** | **11.7 s** |
+
+| ms | mean | median | 90% | p99 | last | slowest 1% | machines: half | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| read: to the replica | 3.3 | 2.6 | 5.8 | 13 | 73 | 18 | 3.2 | 6.8 | 20.9 |
+| back to the engine | 3.0 | 2.3 | 5.7 | 14 | 68 | 17 | 3.0 | 4.9 | 11.9 |
+| waiting for the fence, or a second fetch | 0.8 | 0 | 2.4 | 6.4 | 42 | 3.8 | 0.7 | 0.9 | 2.4 |
+| **a read** | 7.1 | 5.8 | 12 | 27 | 112 | 39 | 7.1 | 10.4 | 26 |
+| append: to the primary | 5.8 | 4.4 | 10 | 29 | 50 | 25 | 5.3 | 7.3 | 14.0 |
+| to a follower | 2.5 | 1.9 | 4.4 | 11 | 24 | 6.4 | 2.2 | 4.8 | 6.1 |
+| its sync | 0.9 | 0.7 | 1.9 | 5.2 | 11 | 2.9 | 0.9 | 1.9 | 3.3 |
+| the report, until the cut | 4.1 | 4.1 | 6.4 | 9.3 | 17 | 6.9 | | | |
+| the commit | 3.8 | 3.7 | 5.1 | 7.2 | 9.8 | 4.2 | | | |
+| back to the engine | 3.9 | 3.4 | 6.3 | 14 | 44 | 9.3 | 3.8 | 6.1 | 14.1 |
+| **an append** | 21.0 | 19 | 30 | 49 | 75 | 55 | 21 | 25 | 39 |
+| the rest | 7.6 | | | | | | | | |
+
+Half of the racks had done 173,087 steps each after 3.6 s, 90% after 6.2 s, and the last after 10.3 s. All nodes had started within 0.25 s.
+
+| % of the time | computing | sending | receiving | awake, waiting for messages | asleep | waiting for a core | syncs in flight | a turn, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| engines | 37 | 36 | 11 | 12 | 4 | 1 | | 0.26 |
+| storage | 52 | 13 | 4 | 27 | 4 | 9 | 0.8 | 0.24 |
+| the leader | 29 | 12 | 3 | 55 | 1 | 3 | 0.4 | 0.03 |
+| its followers | 14 | 6 | 2 | 1 | 78 | 3 | 0.3 | 0.05 |
+
+The last were again slower machines with less work. The last rack's step took 128 ms against the median's 44. It lost 4.7 cores against 1.0, and its bare round trip took 15 ms against 4.5.
+The legs to the last two storage nodes took 9 and 14 ms against 3.1. They lost about 2 cores against 0.3.
+
+### Weak nodes
+One storage node was confined to a core that it shared with two busy loops, under 80,000 functions. These are two runs of each, by turns.
+
+| | thousand steps/s | append p99, ms | read p99, ms | retries |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 887; 946 | 113; 114 | 52; 55 | 708; 40,535 |
+| without the rule | 954; 832 | 136; 191 | 132; 243 | 67,844; 197,699 |
+| **with it** | 988; 1,142 | 107; 80 | 104; 67 | 22,060; 10,732 |
+
+The node had no primaries at the end of the first run with the rule, and eight at the end of the second, so only the first clearly shows the rule at work. 0.5.0 kept them in both.
+
+**But it didn't cure the hard case.** There two of one group's three machines were weak, and nothing moved, since every cut needs one of them. They were 86 and 95% busy with 13,000 appends a second each.
+Most of that loss is the pages' CPU. The median loop did 16,000 appends and 43,000 fetches a second at 77% busy, where 0.5.0's did 28,000 and 70,000 at 81%. On a young log whose tags have a few records each, pages cost that and save nothing yet.
+
+### The failures
+At 400,000 steps/s, once each, no history had a breach. Steps were back at once after the leader's kill, and 100 ms after its pause, and a scan of 3.6M records found no gap.
+With a shard paused, other work's p99 rose by at most a fifth. A paused primary's work waited 271 ms, against 193 in calm, which misses 250. The hot tag's bounds were missed in one second of 17.
+
+## An idle append on separate machines
+Seven small machines ran seven pairs by turns. The medians were 10.9 to 24.6 ms with 0.5.0, and 9.6 to 23.3 with 070740fc. The pairs' ratios ran from 0.61 to 1.25, so these hosts can't show whether it is 0.75. By its hops it should be about that: 6 or 7 against 8 or 9 (counted).
+
+## What stands in the way
+1. **The hops, at what they cost under load.** Eleven need 26.8 of the step's 46.4 ms, and 2M steps a second would need a whole step in 20. Even the skeleton, with no engines, disks or TLS, stayed under 1.4M.
+2. **Machines that their hosts keep waiting.** They are why a loaded round trip's mean is 4.8 ms and its median 3.3. The lead and a weak node's primaries now move. A slow rack's functions run on it, so they can't, and leaving slow gateways sooner gained nothing clear.
+3. **The way between function and engine,** with second shards, is 7.6 ms. Engines spend 47% of their time in socket calls, but a thread for the writes gained 2%. Over loopback those calls also do the receiver's work, which a real rack's engine wouldn't.
+4. **Gateways and frames** are most of the other 12 ms. Every variant of them is within 2% of the defaults now.
+5. **With four times the functions,** this release is no faster than 0.5.0, and its read p99 is 747 ms against 178. The likely cause is the slowest group of replicas, where functions gather. Moving replicas, and not only primaries, off weak machines is the next thing to try.
