@@ -241,8 +241,24 @@ class Audit {
     for (size_t i = 0; i < std::min(kMostTagsToRead, tags.size()) && sound(); ++i) read_all(tags[i]);
   }
 
+  // A list with a prefix goes by what earlier ones have left in the replicas' memory.
+  void check_prefix(const std::string& prefix) {
+    const auto names_of = [&](const std::string& asked) {
+      std::vector<std::string> names;
+      for (const wire::HeldTag& held : any_engine().held(asked)) {
+        if (held.tag.starts_with(prefix) || !asked.empty()) names.push_back(held.tag);
+      }
+      return names;
+    };
+    const std::vector<std::string> expected = names_of("");
+    // A late attempt may still change a hold.
+    if (names_of(prefix) != expected && names_of("") == expected && sound())
+      cluster_.evidence().problem("the list of the held tags that begin with ", prefix, " is wrong");
+  }
+
   void read_held() {
     std::vector<wire::HeldTag> all = any_engine().held();
+    if (!all.empty()) check_prefix(all.back().tag.substr(0, 2));
     all.resize(std::min(kMostTagsToRead, all.size()));
     for (const wire::HeldTag& held : all) {
       if (held.records == 0 || !sound()) continue;

@@ -13,7 +13,7 @@ void Workload::release() {
   cluster_.world().scheduler().after(delay, [this, release] { send(release, nullptr); });
 }
 
-void Workload::list_held() { send(ListHeld{}, nullptr); }
+void Workload::list_held() { send(ListHeld{ids_ % 2 == 0 ? "" : "t1"}, nullptr); }
 
 // The call is dated after its record's trim, finds it held, and has attempts that come after the release.
 void Workload::outlast_a_hold() {
