@@ -203,7 +203,9 @@ bool Pass::copy_gathered() {
 
 void Pass::resume(Bytes note) {
   take_bytes<TagKey>(note, {&resumed_.tag, 1});
-  take_bytes<Progress>(note, {static_cast<Progress*>(&resumed_), 1});
+  Progress progress;  // A base may share its padding with other members, so it isn't overwritten as bytes.
+  take_bytes<Progress>(note, {&progress, 1});
+  static_cast<Progress&>(resumed_) = progress;
   resumed_.page.resize(note.size() / sizeof(Posting));
   take_bytes<Posting>(note, resumed_.page);
   resumed_.loaded = 0;
