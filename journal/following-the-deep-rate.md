@@ -93,3 +93,11 @@ None of this changes what a page says or a file's format. Healing is an ordinary
 ## Tests
 A story had failed with 4.67 reads for 23 records. Those are three chunks and a head, and one of its 30 fetches went to the replica without pages. It has its 23 records again.
 `TheyMoveWithTheShard` failed for one seed in eight, since it counted a new successor's copying, which it now stops. New tests cover a successor that takes slots too early, and a read that a sweep overtakes.
+
+## Still slower than 0.5.0
+Two loads pay for pages and get nothing back: appends that nothing reads (0.4 times), and millions of held tags of two to four records ([0.56 times](where-the-time-goes.md)). A page of one or two records saves no read, but each step still loads it, writes it and mirrors it.
+
+Skipping births while a loop is busy was rejected by reasoning, and not measured. The second load reads its tags cold, so its fetches would make the same pages. And after the first, a log would have no pages at all.
+
+**The best plan is to begin a page only at a tag's fourth record,** whether by a birth or by a fetch, and then to make it whole with three reads. The young tags would run as they do with `storage.live=0`, at 0.9 times.
+In the deep job a shipment would pay those three reads and about three more for its early steps, or 0.3 a step, and write a tenth less (computed). That is a fifth more reads where the deep rate only just meets its aim, so both must be timed before it goes in. It doesn't help appends to tags that have a page. For those, a page could stay behind once it has gained several records unread, and be healed later.
