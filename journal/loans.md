@@ -21,7 +21,7 @@ A call that comes with a place borrows another only while at most half of the li
 
 ## The rules
 - A report names the limits that its run's steps wanted. For ten seconds, that function's calls then get one place of each, if it can be spared. A handler that names none gets none.
-- A run uses the place for one step after another, for five seconds. Parallel steps give it up and ask, since it would make them take turns.
+- A run uses the place for one step after another, for five seconds from the lending. Parallel steps give it up and ask, since it would make them take turns.
 - A loan comes back only with a report that says `repaid`. Otherwise it stays taken for the timeout and those five seconds.
 - Before it lends, a dispatcher states in a held tag how many places it may lend. The others leave so many alone once it is gone.
 - Under a rate, loans take their starts from a stock of half a batch, and a report gives the unused ones back. So a rate below 20 a second lends nothing. Its further calls cost little.
@@ -31,6 +31,7 @@ A call that comes with a place borrows another only while at most half of the li
 | feature | what happens |
 | --- | --- |
 | a dead engine | The tag's entry counts until it expires, at most ten seconds more than a timeout after the crash. No gate gives a place until the tag has been read. |
+| a frozen function, or a gateway's queue | [The five seconds go by the wall clocks](bugs/dispatcher.md#frozen-function-uses-expired-loans), and a recorded failure ends them. |
 | a stopped engine | Its last entry has only the loans that are open. Their workflows aren't held up. |
 | a frozen engine | It lends only while the others can't have dropped it. They count its entry while it is away, and its bids once it is back. |
 | takeovers | A loan belongs to its call, and stays with its dispatcher when the partition moves. |

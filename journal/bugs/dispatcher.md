@@ -946,3 +946,16 @@ If two beats in a row were slow, that time grows with them, or a slow log would 
 **Cost:** `show` may give a lower attempt than there were calls. While no failure can be recorded, the backoff stays at 3.2 s.
 
 **Test:** `Gateway.AWorkflowThatLosesEveryRaceForAFullPlatformBacksOffWithNoLeap`.
+
+## frozen-function-uses-expired-loans
+
+**Twenty steps ran under a limit of 16, when a frozen function woke with old calls in its socket**
+
+**Cause:** A loan's five seconds counted from the call's arrival. The dispatcher had written those loans off, and given their places to others. `RandomLoans` missed it, since its functions take their calls promptly.
+
+**Fix:** They count from the engine's wall clock at the lending. A process learns from its earlier calls how far its own clock lags. A failure that is recorded after the lending ends a loan too, whatever the clocks say.
+
+**What is left:** A limit can still be passed if a call is over five seconds late, no failure is recorded, as after an engine's crash, and the process is new and has a clock that lags by as much.
+No answer to a read or an append has the log's time. A claim's record has it, but a claim that then isn't called would use up an attempt.
+
+**Test:** The case of this name, and three stories of `Loans` in tests/sdk/test_workflow_limits.py.

@@ -178,7 +178,7 @@ class Loans(Stories):
         workflow.start(self.client, id, input)
         loans = [{"limit": "dhl", "steps": steps}]
         terms = {"loans": loans, "lent_at": self.client.latest(id).seq, "lent_ms": 600_000}
-        return {"call": 7, "report": True, **terms}
+        return {"call": 7, "report": True, "lent_time": int(time.time() * 1000), **terms}
 
     def assert_gives(self, answer, calls, is_repaid):
         self.assertEqual((answer["calls"], "repaid" in json.loads(answer["text"])), (calls, is_repaid))
@@ -202,6 +202,25 @@ class Loans(Stories):
         self.assert_gives(
             self.call(id, "three_labels", fields=self.lend(id) | {"lent_ms": 0}), [], is_repaid=True
         )
+
+    @story()
+    def test_the_time_that_a_call_was_on_its_way_counts(self, id):
+        fields = self.lend(id)
+        fields["lent_time"] -= fields["lent_ms"]
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=True)
+
+    @story()
+    def test_a_function_that_has_seen_its_clock_lag_allows_for_that(self, id):
+        early, late = self.lend(f"{id}/early"), self.lend(id) | {"lent_ms": 60_000}
+        early["lent_time"] += 120_000
+        self.call(f"{id}/early", "three_labels", fields=early)
+        self.assert_gives(self.call(id, "three_labels", fields=late), [], is_repaid=True)
+
+    @story()
+    def test_a_recorded_failure_ends_it(self, id):
+        fields = self.lend(id)
+        self.client.append(id, '{"error":"no answer","attempt":1}', id="workflow/failure/1")
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=True)
 
     @story()
     def test_a_failed_step_is_not_retried_under_it(self, id):

@@ -1,10 +1,13 @@
 // A loan is a place under a limit that a call has got before asking. docs/protocol/dispatcher.md has the rules.
-import { CALL_PREFIX, type Entry, fieldsOf, SUSPEND_PREFIX } from "./entries.js";
+import { CALL_PREFIX, type Entry, FAILURE_PREFIX, fieldsOf, SUSPEND_PREFIX } from "./entries.js";
 
 export interface LimitUse {
   limit: string;
   steps: number;
 }
+
+/** This clock is at least so far behind an engine's, since a call came before it was made. */
+let clockLagMs = 0;
 
 /** Those of one call. A proxy may make that twice, and the first copy to claim a step under them has them all. */
 export class Loans {
@@ -14,7 +17,7 @@ export class Loans {
   readonly #taken = new Set<string>();
   /** The `run` of each of its claims under them. */
   readonly #runs = new Set<unknown>();
-  readonly #endsAt: number;
+  #endsAt = 0;
   #running = 0;
   #hasClaimed = false;
   /** Another copy of the call may be using them. */
@@ -26,10 +29,17 @@ export class Loans {
     loans: LimitUse[],
     readonly call: unknown,
     private readonly lentAt: number,
-    lentMs: number,
+    private readonly lentTime: number,
+    private readonly lentMs: number,
   ) {
-    this.#endsAt = performance.now() + lentMs;
     for (const { limit, steps } of loans) this.#left.set(limit, steps);
+  }
+
+  /** Once the call is known to be genuine. The time that it has spent on its way counts against them. */
+  open(): void {
+    const [now, ageMs] = [performance.now(), Date.now() - this.lentTime];
+    clockLagMs = Math.max(clockLagMs, -ageMs);
+    this.#endsAt = now + this.lentMs - (ageMs + clockLagMs);
   }
 
   offers(limit: string): boolean {
@@ -60,11 +70,11 @@ export class Loans {
     this.#taken.delete(limit);
   }
 
-  /** Takes the workflow's own records. After a suspension, another copy's answer may have repaid the loans. */
+  /** Takes the workflow's own records. After a suspension or a failure, the loans may have been freed. */
   note(entry: Entry): void {
     const { id, seq } = entry;
     if (seq <= this.lentAt) return;
-    if (id.startsWith(SUSPEND_PREFIX)) this.areLost = true;
+    if (id.startsWith(SUSPEND_PREFIX) || id.startsWith(FAILURE_PREFIX)) this.areLost = true;
     else if (id === "input") this.noteGap(seq);
     else if (id.startsWith(CALL_PREFIX)) {
       const { loan, run } = fieldsOf(entry);

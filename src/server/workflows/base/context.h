@@ -73,6 +73,7 @@ struct Call {
   bool is_check = false;        // It only asks whether the function fits the history.
   std::vector<LimitUse> loans;  // Each is one place, under which so many steps may be called in turn.
   uint64_t lent_at = 0;         // A suspension after this number ends them.
+  uint64_t lent_time_ms = 0;    // By the wall clock. The call may be long on its way.
 };
 
 class Caller {
