@@ -8,7 +8,7 @@ bench/scale/launch.py --hosts hosts calm --binary $PWD/build/bin/metalog --dir /
   --rate 0 --function-hosts 612 --warmup 6 --trim 4 --seconds 10 --skeleton "$PWD/build/bin/skeleton reporters=1 gateways=0 seconds=3"
 ```
 
-In short, a step takes 1.7 to 2.0 times what its hops need on the loaded network, and 2.6 to 3.1 times on the idle one. [The last table](#the-third-cluster) is of the finished build, and [the end](#what-stands-in-the-way) says what stands in the way.
+In short, a step takes 1.7 to 2.0 times what its hops need on the loaded network, and 2.6 to 3.1 times on the idle one. [The second table](#the-third-cluster) is of the finished build, and [a list](#what-stands-in-the-way) says what stands in the way.
 
 ## The first cluster
 The question was where a step's time goes, how far that is from the hardware's limit, and what this release (46ae4405) gains over 0.5.0.
@@ -247,3 +247,18 @@ Seven small machines ran seven pairs by turns. The medians were 10.9 to 24.6 ms 
 3. **The way between function and engine,** with second shards, is 7.6 ms. Engines spend 47% of their time in socket calls, but a thread for the writes gained 2%. Over loopback those calls also do the receiver's work, which a real rack's engine wouldn't.
 4. **Gateways and frames** are most of the other 12 ms. Every variant of them is within 2% of the defaults now.
 5. **With four times the functions,** this release is no faster than 0.5.0, and its read p99 is 747 ms against 178. The likely cause is the slowest group of replicas, where functions gather. Moving replicas, and not only primaries, off weak machines is the next thing to try.
+
+## The fourth cluster
+With 160,000 functions, primaries had left three nodes that were only a little weaker than the median, and their heirs were over 90% busy. The question was whether the rule for weak nodes needs a margin. That takes real hosts' mix of speeds.
+These hosts were much quieter than the first three clusters'. The figures are thousands of steps/s, by turns.
+
+| load | the rule as built | only if most loops do 1.5 times as much | no rule |
+| --- | --- | --- | --- |
+| 160,000 functions, which fills storage | 1,740; 1,764; 1,717 | 1,824; 1,966; 1,654 | 2,007; 1,883; 1,899 |
+| 80,000, and one node shares a core with two busy loops | 1,786; 1,680 | 1,633; 607 | 1,494; 890 |
+
+**So it is a trade-off.** On a full cluster of uneven machines the rule moves primaries that had better stay, and costs 9%. With one really weak machine it gains 20 to 90%, and takes the reads' p99.9 from 0.8 to 2.9 s down to 0.1.
+The margin loses that gain, since in a closed loop the others do little more than the weak one. So the rule stays as built. Asking that the heirs have room is the next thing to try.
+
+## The fifth cluster
+The question was whether quieter hosts let overlapped calls reach 2M, and what the serial step gains there.
