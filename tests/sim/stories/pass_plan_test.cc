@@ -26,8 +26,10 @@ class CostlyPasses : public Story {
     trim(cluster.state().tail() + 1);
     cluster.run_for(20s);
   }
+  // The oldest go last. Otherwise a plan made midway may take a part, and leave too short a stretch for a
+  // pass.
   void release(size_t from, size_t end) {
-    for (size_t i = from; i < end; ++i) EXPECT_TRUE(engine(0).insist(Release{name_of(i)}).ok());
+    for (size_t i = end; i-- > from;) EXPECT_TRUE(engine(0).insist(Release{name_of(i)}).ok());
     cluster.run_for(5s);
   }
   // In records.
