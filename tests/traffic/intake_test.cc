@@ -180,7 +180,7 @@ double share_beside(Background::Users users, size_t growth_bytes = 0) {
 TEST(Background, YieldsOnlyToUsersThatWaitAndNeverAltogether) {
   EXPECT_GT(share_beside(Background::Users::kAbsent), 1);
   EXPECT_GT(share_beside(Background::Users::kServed), 1);
-  EXPECT_NEAR(share_beside(Background::Users::kWaiting), 0.25, 0.01);
+  EXPECT_NEAR(share_beside(Background::Users::kWaiting), 0.1, 0.01);
 }
 
 TEST(Background, LetsACopyGainOnItsLog) {

@@ -8,9 +8,9 @@ namespace {
 
 constexpr Duration kPeriod = 20ms;
 constexpr Duration kTolerableWaitInAPeriod = kPeriod / 10;
-constexpr double kLeastShare = 0.25;
+constexpr double kLeastShare = 0.1;
 // Work that begins beside users finds its rate from below.
-constexpr double kFirstShare = kLeastShare;
+constexpr double kFirstShare = 0.2;
 // The charges include other threads' work.
 constexpr double kMostShare = 4;
 constexpr double kKeptAfterAWait = 0.7;

@@ -89,7 +89,6 @@ TEST_F(CatchingUp, EndsUnderALoadThatKeepsThePeersBusy) {
 }
 
 TEST_F(CatchingUp, YieldsToItsLoopsUsersUnlessAQuorumWaitsForIt) {
-  load.run_for(1s, 6);
   load.finish();
   Host& host = lost.host();
   host.options.min_turn_delay = host.options.max_turn_delay = 3ms;
@@ -103,7 +102,7 @@ TEST_F(CatchingUp, YieldsToItsLoopsUsersUnlessAQuorumWaitsForIt) {
   };
   pulled_beside_a_user(250);
   const double paced = pulled_beside_a_user(150);
-  EXPECT_THAT(paced, testing::AllOf(testing::Gt(6 * kMiB), testing::Lt(22 * kMiB)));
+  EXPECT_THAT(paced, testing::AllOf(testing::Gt(2 * kMiB), testing::Lt(14 * kMiB)));
   cluster.drop({.types = {storage::Replicate::kType, storage::Pulled::kType},
                 .to = {cluster.storage(0).loops[0], cluster.storage(1).loops[0]}});
   pulled_beside_a_user(110);
