@@ -67,7 +67,7 @@ def run_part(arguments: argparse.Namespace) -> bool:
     signal.alarm(arguments.limit)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     names = names_in(arguments.hosts)
-    if arguments.shares_cores and os.environ.get("SCENE") not in ("flood", "move", "roll"):
+    if arguments.shares_cores:
         cores = sorted(os.sched_getaffinity(0))
         parts = len(names) if len(cores) >= len(names) else len(names) // 3
         each = len(cores) // parts

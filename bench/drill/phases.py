@@ -32,8 +32,6 @@ _RESULTS_PORT = 7398
 _DOMAINS = 3
 _REST_S = 2
 _FLOOD_IN_PEAKS = 3
-SCENE = os.environ.get("SCENE", "")
-ONE = SCENE in ("flood", "move", "roll")
 _WAVES_SHARE = 0.25  # Of a deep log's shipments. Two thirds of those resume.
 
 
@@ -95,37 +93,14 @@ class Drill:
         time.sleep(_REST_S)
         with self._phase("calm"):
             time.sleep(_REST_S)
-        if SCENE in ("flood", "move"):
-            time.sleep(float(os.environ.get("AGE", 25)))
-        if SCENE == "flood":
-            with self._phase("flood"):
-                self._flood(_FLOOD_IN_PEAKS * peak / len(self._first) * (self._own == 0))
-                time.sleep(4)
-            return
-        if SCENE == "roll":
-            time.sleep(float(os.environ.get("AGE", 25)))
-            with self._phase("upgrade"):
-                self._roll(arguments.binary)
-            return
-        if SCENE == "move":
-            with self._phase("shrink"):
-                self._configure(self._all, range(_DOMAINS))
-                if self._own in self._last:
-                    self._host.start(f"storage{self._own}", f"engine{self._own}")
-                self._command([0], "member", "add", "--config", "cluster.toml", "--host", *self._names[6:])
-                self._command(self._first, "member", "remove", f"storage{self._own}")
-            return
-        if SCENE == "noroll":
-            time.sleep(float(os.environ.get("AGE", 15)))
-        else:
-            with self._phase("upgrade"):
-                self._roll(arguments.next)
-            with self._phase("roll back"):
-                self._roll(arguments.binary)
-            with self._phase("upgrade again"):
-                self._roll(arguments.next)
-            with self._phase("finalize"):
-                self._command([0], "upgrade", "finalize")
+        with self._phase("upgrade"):
+            self._roll(arguments.next)
+        with self._phase("roll back"):
+            self._roll(arguments.binary)
+        with self._phase("upgrade again"):
+            self._roll(arguments.next)
+        with self._phase("finalize"):
+            self._command([0], "upgrade", "finalize")
         with self._phase("grow"):
             self._grow()
             # Twice the load leaves room for losing a third of the hosts.
@@ -161,7 +136,7 @@ class Drill:
     def _plan(self) -> tuple[str, dict[str, str]]:
         """The settings that the first hosts get by default, and the section of every later node too."""
         roles = "storage engine" + " sequencer" * (self._own in self._sequencer_hosts)
-        cores = 3 if ONE else len(os.sched_getaffinity(0))
+        cores = len(os.sched_getaffinity(0))
         own_line = f"{self._host.name} {roles} cores={cores} domain=zone{self._own % _DOMAINS}"
         lines = [line for _, line in sorted(self._meeting.share([self._own, own_line]))]
         text = ""
@@ -182,7 +157,7 @@ class Drill:
         return ["tls://" + tomllib.loads(self._sections[f"engine{number}"])["address"] for number in numbers]
 
     def _add_load(self, hosts: Container[int], rate: float) -> None:
-        if self._own in hosts and not (ONE and self._own):
+        if self._own in hosts:
             self._host.add_load(self._engines(), rate)
 
     def _found(self) -> None:
@@ -205,8 +180,8 @@ class Drill:
         self._wait_for_all()
 
     def _measure_peak(self) -> float:
-        rate = self._host.measure_peak(self._engines()) if self._own in self._first and not (ONE and self._own) else 0
-        return float(sum(self._meeting.share(rate))) * (3 if ONE else 1)
+        rate = self._host.measure_peak(self._engines()) if self._own in self._first else 0
+        return float(sum(self._meeting.share(rate)))
 
     def _roll(self, binary: Path) -> None:
         self._host.binary = binary
@@ -225,8 +200,6 @@ class Drill:
 
     def _flood(self, rate: float) -> None:
         seconds = self._arguments.seconds
-        if not rate:
-            return
         flags = [
             "--rate",
             1,

@@ -1,8 +1,6 @@
 #include "common/actor/tenant_shares.h"
-#include "common/base/knob.h"
 
 namespace metalog {
-thread_local std::map<TenantId, std::array<size_t, 2>> debug_counts;
 namespace {
 
 constexpr Duration kPeriod = 50ms;
@@ -78,19 +76,6 @@ void TenantShares::review() {
   }
   weigh(sum);
   find_heavy(sum);
-  static thread_local Time debug_at;
-  if (KNOB("P_DEBUG", 0) && env_.now > debug_at) {
-    debug_at = env_.now + 950ms;
-    std::string line = "DBG ";
-    for (auto& [t, s] : shares_) if (s.work.lately > sum.lately / 50) {
-      line += text("|", int(100 * s.work.lately / sum.lately), "w", int(100 * s.weight), s.is_riser ? "R" : "", s.is_heavy ? "H" : "");
-      auto& d = debug_counts[t];
-      if (d[0] > 500) line += text(" b", (d[0] + 500) / 1000);
-      if (d[1] > 500) line += text(" n", (d[1] + 500) / 1000);
-    }
-    debug_counts.clear();
-    const_cast<Env&>(env_).log(Severity::kInfo, line);
-  }
   latest_ = nullptr;
   reviewed_at_ = env_.now;
   review_at_ = env_.now + kPeriod;
@@ -150,12 +135,10 @@ bool TenantShares::blames(TenantId tenant, Address sender, size_t cost) {
   const bool is_busy_sender = latest_->senders.add_and_judge(sender, 1 + cost / kUnitBytes);
   if (!latest_->is_heavy || !is_busy_sender) return false;
   latest_->marked += static_cast<double>(cost);
-  if (KNOB("P_DEBUG", 0)) ++debug_counts[tenant][0];
   return true;
 }
 
 void TenantShares::note_marked(TenantId tenant, size_t cost) {
-  if (KNOB("P_DEBUG", 0)) debug_counts[tenant][1] += cost / kRequestCost;
   count(tenant, 0);
   latest_->marked += static_cast<double>(cost);
 }

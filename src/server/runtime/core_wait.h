@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "common/base/types.h"
-#include "common/base/knob.h"
 
 namespace metalog {
 
@@ -37,7 +36,7 @@ class CoreWait {
 
   void review(Time now) {
     const Duration passed = now - std::exchange(reviewed_at_, now);
-    const bool is_short = KNOB("P_WAIT", kTimesTheTolerableWait) * std::exchange(waited_, {}) > passed;
+    const bool is_short = kTimesTheTolerableWait * std::exchange(waited_, {}) > passed;
     period_ = is_short ? std::min(period_ + kStep, kLongestPeriod) : period_ * 7 / 8;
   }
 

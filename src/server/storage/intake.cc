@@ -1,5 +1,4 @@
 #include "server/storage/intake.h"
-#include "common/base/knob.h"
 
 namespace metalog::storage {
 namespace {
@@ -32,7 +31,7 @@ wire::Route& route_of(Intake::Request& request) {
 // must not keep the loop running on a full host, where the steady tenants' calls need the core elsewhere.
 double Intake::turns_for(const Line& line) const {
   const double by_time = (env_.now - served_at_) / (1.0 * kUsualTurn);
-  if (is_held_back(line)) return std::min(by_time * 10 / KNOB("P_RT", 10), 1.0);
+  if (is_held_back(line)) return std::min(by_time, 1.0);
   return line.is_riser ? 1 : std::clamp(by_time, 1.0, kTurnsOfALoneTenant);
 }
 
