@@ -176,3 +176,5 @@ suite, in `tests/sim/world`, runs against this disk and the real one.
 **Seed 13014027: a sound replica called itself damaged for ever.** A repeat with a further tag waited for that tag's release to be ordered, and said so as a lookup says that it has started a read. No read ever ended on that idle loop, so after 500 ms its disk counted as stuck. With three replicas that is a needless failover: the story `TheWindow.BlamesNoDiskForARepeatThatWaitsForAFurtherTagsRelease` had four without the fix. Such a wait no longer starts the disk's clock.
 
 **Seeds 13098307 and 9071841: a trim found no leader.** The audit cuts the power of all of a shard's replicas, and then demands a trim. In 13098307 those were all the witnesses, and the lead changed 25 ms later. The other seed looked the same. A new leader must hear witnesses, or it could renumber, so the audit demanded more than any safe rule gives. In just that case, a later term with no set of witnesses up, it now demands the trim once the replicas are back. The manual lists it as a limit.
+
+**Seeds 7319419 and perhaps 8002907: `member add` waited for ever.** A node without replicas sends little, so it gets the fewest of the leader's frames. Its reports then trailed the metalog by up to 100 ms, which broke its half second of being live again and again, and so it never got the replicas that would have given it more frames. That wait only lets the leader hear of its room. So it now counts how long the node has been heard, however stale its news. `AQuietNewcomer.GetsReplicasThoughItsNewsIsOftenStale` fails without that. The older seed, behind 17 relays, showed the same symptom, and wasn't run again.

@@ -54,9 +54,11 @@ Progress::Progress(const AwakeClock& clock, const State& tip, const Tuning& tuni
 void Progress::on_report(const wire::Report& report, Address relay) {
   CHECK(report.boot != BootId{} && report.boot == tip_.boot_of(report.replica));
   const bool was_live = live(report.replica);
+  const bool was_heard = heard(report.replica);
   LoopProgress& loop = loops_[report.replica];
   if (loop.boot != report.boot) loop = {.boot = report.boot, .writable_at = clock_.now()};
   if (!was_live) loop.steady_since = clock_.now();
+  if (!was_heard || loop.heard_since == Time()) loop.heard_since = clock_.now();
   if (!was_live || report.leaving || report.disk_full != loop.disk_full) ++news_;
   loop.heard = clock_.now();
   loop.disconnected = false;

@@ -19,7 +19,8 @@ namespace metalog {
 struct LoopProgress {
   BootId boot{};  // Zero until it has reported to this leader.
   Time heard{};
-  Time steady_since{};                        // It has been live without a break since then.
+  Time steady_since{};                        // It has been live without a break since then,
+  Time heard_since{};                         // and heard since then, though perhaps with stale news.
   Duration interval = wire::kReportInterval;  // Its last report promised the next within this.
   Time next_report = kNever;                  // When that is due.
   MetaIndex applied;

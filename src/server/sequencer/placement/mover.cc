@@ -205,7 +205,7 @@ bool Mover::may_copy_more(const Member& node) const {
   return copying == copying_.end() || copying->second < kMaxCopiesPerLoop * node.loops;
 }
 
-// Nodes that can take a replica now.
+// Nodes that can take a replica now. One that has none gets few frames, so its news may often be stale.
 std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
   std::vector<const Member*> nodes;
   for (const Member& member : tip_.members()) {
@@ -213,7 +213,7 @@ std::vector<const Member*> Mover::open_nodes(Duration steady_for) const {
     for (uint8_t i = 0; open && i < member.loops; ++i) {
       const LoopProgress& loop = progress_.loop(member.address(i));
       open = progress_.live(member.address(i)) && !loop.leaving && !loop.disk_full && !loop.disk_hangs &&
-             clock_.now() - loop.steady_since >= steady_for;
+             clock_.now() - loop.heard_since >= steady_for;
     }
     if (open) nodes.push_back(&member);
   }
