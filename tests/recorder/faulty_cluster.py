@@ -197,7 +197,7 @@ class Cluster:
             tables.setdefault(path.split(".")[0], {})[path.split(".")[1]] = value
         if shape["continuous"]:
             tables["backup"] = {"url": folder + "/bucket", "sweep": "1s"}
-        self.tables, self.retired = tables, []
+        self.tables, self.retired, self.was_restored = tables, [], False
         self.write_config()
         self.ca = folder + "/ca.pem"
         with open(self.ca, "w") as file:
@@ -386,7 +386,7 @@ def restore(c, rng, note):
     [n.stop() for n in c.of("engine")]
     if (done := backup()).returncode == 0:
         [n.stop() for n in c.nodes]
-        c.shape["loops"] = rng.choice([1, 2])
+        c.shape["loops"], c.was_restored = rng.choice([1, 2]), True
         c.write_config()
         done = subprocess.run(
             [

@@ -297,6 +297,8 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False):
         capture_output=True,
         text=True,
     )
+    if c.was_restored and "--upto" in source and "could bring erased data back" in done.stderr:
+        return []  # That point follows a backup that was restored during the run (N7).
     if done.returncode or not c.healthy(60):
         return [
             (
