@@ -28,7 +28,50 @@ Four of those were in a fix of another bug. So a fix needs a second reader as mu
 
 ## The recorder
 It made 87 runs, with 1.5 million calls and 2,200 faults, on the builds of two hours. Two of its alarms were its own fault. A repeated signal may fail with `id_reused` once its workflow is forgotten, and the rule now checks that it was. And it restored backups in an order that their erasures rule out.
-A third alarm, in seed 408, is probably its own too, and its rule is unchanged. Trims by size left 19,000 records where 29,000 was usual. The count fell smoothly while the benchmark slowed and the callers' larger records grew from 2.3 to 3.7 MiB. The rule should weigh bytes.
+A third alarm, in seed 408, is probably its own too. Trims by size left 19,000 records where 29,000 was usual. The count fell smoothly while the benchmark slowed and the callers' larger records grew from 2.3 to 3.7 MiB. The rule now weighs bytes.
 A planted stale state went unseen because no later state had replaced it.
 
-Its list of promises is still that of 0.5.0, but for D20. It doesn't try S3, a step's backoff, restarts of workflows, or versions whose code differs.
+## The last features
+Loans, batches, the standby and the rest were read and tried in the same way, by a model that wrote none of them.
+
+| find | how |
+| --- | --- |
+| Jobs that had filled half of a disk never became dead letters. | Comparing a fix's exception with the quotas' exceptions. |
+| The search for old restarts missed copies after a forgetting. | Asking which read gives no error for what is gone. |
+| A function that woke from a freeze used loans that had expired, and ran 20 steps under a limit of 16. | Asking from when each side counts its five seconds. |
+| An old site went on serving after a forced promotion, if its bucket had changed since a cancelled handover. | Asking where a counter is kept, and where it restarts. |
+| A stopped site that lost its bucket stayed stopped, and the loser of two promotions never ended. | Trying them. |
+| A workflow with closed signals that signalled itself was retried for ever. | Random programs. |
+| With 48 shards or more, the quotas' census never ended. | The recorder's seed 12045, within ten minutes of the change. |
+
+These found nothing:
+
+- **The SDKs' shortcut.** 1,200 random programs got signals, cancels, inner steps and failures in the middle of steps. Their calls, undos and results were the same before and after it, in blocking Python, asyncio and TypeScript, but for those with that signal to themselves.
+- **Passes that spill,** with kills, damaged files and erasures among them, in three runs. Nor did 170 purges that may skip a held file leave any data.
+- **A quiet tenant** beside one flood or six, with restarts of a storage node and an engine. No call failed, and the slowest took 0.74 s (measured, in one run).
+- **The sandbox, pauses and traces** followed the manual, but for a dead letter that came late in a sandbox.
+
+### The recorder's counts
+It ran on eleven builds from 46ae4405 to 2256e768, each for a few minutes, so this is no check of the final code.
+
+| shape | clean runs |
+| --- | --- |
+| drawn | 69 |
+| `cold` | 82 |
+| `upgrade` from 0.5.0 | 27 |
+
+In 53 of the cold runs, pages gave 302,000 answers, and the log took 98,000 reads of the disk. So pages served most of what needed the disk, but only 27% of all 1.1 million fetches.
+
+Seven further runs raised an alarm. Two were the census. Four were the recorder's own, and [its rules have changed](changed-fault-tests.md#with-loans-batches-and-the-standby) for three of those. In the seventh, restored workflows were slow to end while floods of other tests had its cores. Four more never started, by mistakes in their setup.
+
+The recorder doesn't try S3, a forced promotion, a step's backoff, restarts of workflows, or versions whose code differs.
+
+### The cases that CI leaves out
+They ran once, on 46ae4405.
+
+| set | passed | skipped | failed |
+| --- | --- | --- | --- |
+| `covered` | 449 | 15 | Four [had gone stale](changed-fault-tests.md#covered-cases-that-had-gone-stale), one was too slow and passed with more time, and one lacked `metalog-next`. |
+| `timed` | 83 | 8 | Two lacked the client's libraries. In one, Python itself swallowed the case's alarm. Three missed a time on cores that were overloaded. |
+
+The seventh timed case to fail, `carried-chain-stops-a-paced-batch-without-its-refund`, does so in TypeScript with 0.5.0 too. It fails near half of the function's timeout, where a run starts a sleep and leaves its step to the next run. If that comes after the sleep's end, the cancel interrupts the sleep (reasoned).
