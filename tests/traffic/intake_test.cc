@@ -89,7 +89,8 @@ TEST_F(IntakeTest, AWaitForACoreMarksNothingOfASteadyTenant) {
 
 TEST_F(IntakeTest, ALineMarksAllThatHasWaitedLongAndNothingElse) {
   for (int i = 0; i < 5000; ++i, turn()) offer(kLoud, 10);
-  offer(kLoud, 4 * kTurnRequests * 50);
+  offer(kQuiet, 1);
+  offer(kLoud, kTurnRequests * 100);
   for (int i = 0; i < 30; ++i) turn();
   EXPECT_EQ(counts(kLoud).marked, 0);
   turn();

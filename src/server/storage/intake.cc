@@ -71,12 +71,14 @@ void Intake::charge(TenantId tenant, size_t cost) {
 }
 
 void Intake::serve_next(Line& line, const std::function<void(Address, const Request&)>& take) {
+  // A lone tenant waits only once the loop is full.
+  const Duration tolerable =
+      env_.tuning.tolerable_queue * (env_.shares->has_several_tenants() ? kTimesInItsOwnLine : 1);
   line.waiting.serve([&](Address /*engine*/, std::deque<Waiting>& queue) {
     Waiting& next = queue.front();
     line.waiting_cost -= next.cost;
     if (line.allowance > 0) line.allowance -= static_cast<int64_t>(next.cost);
-    if (env_.shares->is_too_long(line.tenant, env_.now - next.since, env_.worked - next.worked,
-                                 kTimesInItsOwnLine * env_.tuning.tolerable_queue)) {
+    if (env_.shares->is_too_long(line.tenant, env_.now - next.since, env_.worked - next.worked, tolerable)) {
       if (!std::exchange(route_of(next.request).congested, true))
         env_.shares->note_marked(line.tenant, next.cost);
     }
