@@ -25,9 +25,9 @@ Any further work then comes out of the thread that has the least to spare, which
 | --- | --- |
 | In a flood, a loop that waits for its core for over a sixth of the time lengthens its pauses, to 2 ms at most. | nothing |
 | While the loop waits for its core, a riser gets its part for each 2 ms, and no extra turns. A steady tenant's part grows with a turn that takes longer than that. | parts by the turn alone |
-| Where a tenant has a line of its own, it may wait three times as long before it is marked. That is storage's intake, and an engine's sockets. | one limit for all waits |
+| Where a tenant has a line of its own, it may wait three times as long before it is marked. That is an engine's sockets, and storage's intake if there are several tenants. | one limit for all waits |
 | A riser is judged only against what the loop has seen of the tenants that are there. So a new loop has none, and nor does a tenant that takes another's place make one. | the second of no work in a new loop's past |
-| Background work keeps a quarter of the loop's time, and includes the readings before removals. One reading serves the removals of the next second. | a tenth, and unpaced readings |
+| Background work includes the readings before removals. One reading serves the removals of the next second. | unpaced readings |
 
 None of this has a format, or changes anything but when a request is served. So trims, holds, erasures, restores, upgrades, quotas and late attempts meet it as they meet [the scheduler](one-scheduler.md#how-it-meets-the-rest).
 Sharing a reading is as safe as removing those replicas in one step, since the reader must stay through all of them.
@@ -54,6 +54,33 @@ These were wrong turns:
 - **Nagle's algorithm in the client** saved nothing. An engine on a full host already gets nine requests with each write.
 - **The kernel's priorities and slices** did less than sleeping did.
 
+## The whole drill still misses its target
+These two ran one after the other on that machine, at 60% of a peak of 178,000 steps a second, with no wrong answer (measured). Background work had a floor of a quarter in both. The second was given the first's peak, so its log lacked that half minute of history.
+It also had the longer pauses at all times, and let risers have half as much. Its switches and the scripts that trace a drill are in the history, at 5c0bc96a.
+
+| late seconds (and seconds) | as built | pauses at all times |
+| --- | --- | --- |
+| upgrade; roll back; upgrade again and finalize | 0.01; 1.1; 11.9 | 0; 0; 0 |
+| grow | 24.5 (75) | 0 (22) |
+| flood | 1.7 | 0.005 |
+| lose a third, and get it back | 0.05 | 0.06 |
+| shrink | 8.8 (100) | 18.0 (89) |
+| **all** | **48.0** | **18.1** |
+
+**What stands in the way is storage's own work.** In every traced late stretch, a storage loop was running or waiting for its core nearly all the time, and ran for 57 to 93% of it. Its turns fell from thousands a second to between 140 and 700, while it served 30,000 to 80,000 fetches a second in place of 90,000 or more.
+Copies and passes took their whole quarter in most of those seconds, and job threads up to 60% of a core more. The largest generator had 33 to 64% of a core, and calls spent only 10 to 60 ms in the engine. The long turns marked the two larger tenants, whose calls then waited in their clients.
+Those runs had no profile, so the rest of each turn is unexplained. An earlier one had passes at a fifth of a loop's own work, and tag pages' fills, which aren't paced, at a tenth. The first run also had 28 failovers of primaries that were "slower than their followers".
+
+With a floor of a tenth, three shrinks had cost 0, 0.55 and 0.58 before they were cut short, the last after a whole drill's history. So the floor is a tenth again, and a shrink takes over two minutes. **No whole drill has run with that.**
+
+These are the next things to try:
+
+- Longer pauses also while copies or passes are being held back. They took a calm storage node from 0.8 of a core to 0.4, and no restart was late with them.
+- A profile of a late shrink, and a floor that counts job threads and fills.
+- Marks that spare a steady tenant while the loop's turns are long with other work.
+
+**The aim of fewer lines is missed again.** Weights, lines, the background's share and the pauses take about 630, against 529.
+
 ## After a flood
 `flood-outlasts-its-cause` failed because the backlog kept bringing the overload back. A window doubled with each round of 20 ms, which quick reads end. The appends that followed from those reads then waited for over 500 ms, and were refused.
 An engine's requests swung between 1,000 and 30,000, and a tenth of the new steps was buried in a backlog each time.
@@ -75,3 +102,18 @@ After a restart of all engines, 5,000 TLS clients made 9,400 handshakes. One cos
 | The notices were a third of an engine's writes. | A client with fewer calls than the least window gets none. |
 
 Now there are 6,700 handshakes in the first three seconds, and the median step is calm after 4 s. It took 14 s before (measured on a busy machine, one run each). The fixes went in one by one, and that time fell only with the second and the fourth, which came last.
+
+## The cases, and three failures
+These ran side by side on the quiet machine, with nine cores each (measured).
+
+| case | result |
+| --- | --- |
+| `flood-outlasts-its-cause` | passed: 116% of the peak ended, and afterwards 99% of the steps within a second |
+| `cold-reads-of-one-tenant-block-all` | passed, at 6 times calm against a limit of 20 |
+| `new-tenants-flood-starves-a-steady-one` | passed in one run of three. The other two had measured higher peaks, and their worst p90 was 3.6 and 6.1 s. They weren't traced. |
+| `reconnections-outlast-a-restart` | passed in one run of two. In the other, two seconds had 60 and 86% of the rate, and the next three made up for them. |
+
+[The manual](../docs/performance.md#under-strain) has the three failures at 70% of the peak. `drill.py --deep` has run only in a small shape on four busy cores, which shows that it works and gives no figure.
+
+Two fragile stories had real causes (simulated). A flooded primary gets its cuts behind its requests, and passed for deaf on 11 seeds of 200. It now has 300 ms longer while it reports that a third of its requests wait, and one seed is left.
+A pull window took pages that were synced together for the rate of one short round, and opened fivefold. `Floods.AQuietTenant*` still exceeded its limit on one seed of 220.

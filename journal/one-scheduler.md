@@ -78,6 +78,8 @@ The unit tests of usual loads, of peers' work and of a line's limit in time went
 `flood-with-holds-never-ends` passed in one run of two, at loads of over 100. `Floods.AQuietTenant*` exceeds its limit on about one seed in 30, and did on none of 64. `Floods.SoDoesOne*` still has a failover on 3 of 64 other seeds, against 2 before (simulated).
 
 ## What is left
+[A full host](a-full-host.md) takes most of this up.
+
 - **Marks still take an innocent tenant's weight.** In the last drill's shrink the largest tenant had 69% of an engine's work, and the least weight. A tenant that the engine finds heavy is marked, which makes it heavier. Marks should probably cost nothing while no other tenant gains by them.
 - **Storage's turns grow long in the flood,** down to 56 to 350 a second, and the steady tenants are then marked in their lines. What fills those turns wasn't traced.
 - **Job threads aren't paced.** Merges and page faults take 60 to 90% of a core for seconds, and the shrink's late bursts come with them.
