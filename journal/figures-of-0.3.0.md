@@ -149,7 +149,7 @@ In the host's fastest minutes, single runs with one copy reached 8,840 and 1,450
 | Node, 1,000 tasks | 348,000–381,000 | 1.3–1.4 | 0.25–0.28 | 5.8–6.9 | 561,000–626,000 |
 
 ## Many machines
-A cluster of 600 engines carries **11.3M steps/s for a minute**, on 1,470 cores. Measured at commit bb77771 with [`bench/scale`](../docs/scale.md#running-it), default settings and TLS, by turns with commit 2cda94a, on one cluster of shared
+A cluster of 600 engines carries **11.3M steps/s for a minute**, on 1,470 cores. Measured at commit bb77771 with [`bench/scale`](../bench/scale/README.md#running-it), default settings and TLS, by turns with commit 2cda94a, on one cluster of shared
 AMD EPYC virtual machines whose traffic passes through tunnels. Its idle round trip was 1.6 to 2.7 ms. A machine of 8 cores stands for a rack, with a relay, its share of the engines and a load generator.
 A storage node has a machine of 4 cores, and each of 5 sequencers one of 6. *1×* is 24 racks, 48 storage nodes and 200 shards, and *3×* is 72, 144 and 288.
 
@@ -163,7 +163,7 @@ Runs last 6 s and keep 3 s of the log, unless a row says otherwise. The benchmar
 | a peak of 10M, on at most 1,700 cores | 10.7M to 11.8M on 1,470 | met |
 | 2M offered at 3×, with a step at most 1.3 times that at 1× | all done, at 1.2 times | met |
 | 2M offered at 1×, at half of 2cda94a's mean step and CPU | 0.54 times the step, and 0.93 times the CPU | **missed** |
-| 40,000 functions get 1.5 times its rate, and 80% of [the skeleton's](../docs/scale.md#the-skeleton) | 0.94M: 1.16 times, and 70% of 1.34M. The goal is 2M. | **missed** |
+| 40,000 functions get 1.5 times its rate, and 80% of [the skeleton's](../bench/scale/README.md#the-skeleton) | 0.94M: 1.16 times, and 70% of 1.34M. The goal is 2M. | **missed** |
 | one storage machine at half speed costs at most 10% of the peak | no loss in one run at 1× (3.74M) | met |
 | one reader scans 1M records/s | 0.56M and 0.60M, which is about what a machine's network carries. Eight readers got 2.6M and 3.0M. | **missed** |
 | an append that spans shards takes at most 2.2 times a plain one | 2.1 times at 1× and 2.3 at 3× with 2M offered, and 2.3 to 2.7 at the peaks | **missed** |

@@ -129,14 +129,14 @@ With more functions the cluster carries 2M, far outside the latency limits.
 
 | target | result | |
 | --- | --- | --- |
-| 85% of [the skeleton's](../docs/scale.md#the-skeleton) best, from 40,000 functions | 55 to 71%. The skeleton's best was 0.92M to 1.07M, just before each run. | **missed** |
+| 85% of [the skeleton's](../bench/scale/README.md#the-skeleton) best, from 40,000 functions | 55 to 71%. The skeleton's best was 0.92M to 1.07M, just before each run. | **missed** |
 | 2M steps/s offered, within the latency limits | Carried, at a p99 of 115 to 182 ms. A bare datagram's was 22 to 64 ms. | **missed** |
 | at most 25 µs of server CPU a step there | 66 to 67 µs: engines 34, storage 20, relays 10 | **missed** |
 | a peak of 6M, at 12 µs | 2.7M to 2.8M, at 50 to 54 µs | **missed** |
 | a step's CPU grows by at most 25% from a tenth of the size | It falls by a quarter. | met |
 | one reader scans 1M records/s, and several more than the log's rate | 0.2M and 0.5M; eight readers 1.7M and 2.1M, beside a log of 1M/s | **missed** for one; met for several |
 
-Measured at commit bfa166e with [`bench/scale`](../docs/scale.md#running-it) and default settings, on one cluster of shared AMD EPYC virtual machines whose traffic passes through tunnels, with TLS.
+Measured at commit bfa166e with [`bench/scale`](../bench/scale/README.md#running-it) and default settings, on one cluster of shared AMD EPYC virtual machines whose traffic passes through tunnels, with TLS.
 A machine of 8 cores stands for a rack, with a relay, 20 to 34 engines and a load generator. A storage node has a machine of 4 cores, and each of 5 sequencers one of 6. The idle round trip
 was 1.7 to 4.3 ms, and one machine could receive 190 MB/s. Other clusters of the same kind have given 0.7M to 0.9M in the first row. A range is of three runs.
 [The journal](way-of-a-step.md) says where the time goes.

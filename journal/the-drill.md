@@ -1,6 +1,6 @@
 # What the drill found
 
-[The drill](../docs/drill.md) had never ended on a quiet machine. Once it reported its phases when cut short, it showed a cluster that fell behind at the first restart and never caught up.
+[The drill](../bench/drill/README.md) had never ended on a quiet machine. Once it reported its phases when cut short, it showed a cluster that fell behind at the first restart and never caught up.
 
 All figures are measured, unless they say otherwise. The table's are from a quiet 32-core virtual machine, with nine hosts of three cores, one run in each column. A dash is a phase that the run didn't reach.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs one machine's part of a cluster, its load and its faults. Start it on every machine of the list.
 
-The first host with engines prints the report, and fails if an answer was wrong. See docs/scale.md.
+The first host with engines prints the report, and fails if an answer was wrong. See bench/scale/README.md.
 """
 
 import argparse

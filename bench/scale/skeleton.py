@@ -2,7 +2,7 @@
 """Runs the skeleton on a list of hosts, and prints the steps a second of all relays together.
 
 The list is as for run.py. A host takes part once for each of the roles sequencer, storage and relay that it
-has. The program needs the same path on every host. See docs/scale.md.
+has. The program needs the same path on every host. See bench/scale/README.md.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 // Preloaded into every process of a run, this slows their clocks and timeouts by one factor. One machine can
 // then carry a cluster's whole load, with as many messages in each turn and each write as at full speed.
-// CPU time is counted as it is. See docs/scale.md for what that shows and what it hides.
+// CPU time is counted as it is. See bench/scale/README.md for what that shows and what it hides.
 //
 // SLOW_CLOCK is "FACTOR MONOTONIC_NS REALTIME_NS": the factor, and the instant at which the clocks part.
 #include <dlfcn.h>

@@ -1,4 +1,4 @@
-# Small versions of the scenarios of docs/scale.md.
+# Small versions of the scenarios of bench/scale/README.md.
 foreach(scenario paused-shard hot-tag lost-leader lost-storage partition joining scan)
   add_test(NAME Scale.${scenario}
     COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/small_run.py ${scenario} --binary $<TARGET_FILE:metalog>)

@@ -1,6 +1,6 @@
 // The main job's messages with no logic behind them: the floor that a network sets for a shape of cluster.
 // Nothing is stored or checked, a sync is a timer, and there is no TLS. It is the project's yardstick, so
-// keep its messages and their timing as they are, and try ideas on a copy. See docs/scale.md.
+// keep its messages and their timing as they are, and try ideas on a copy. See bench/scale/README.md.
 #include <sys/prctl.h>
 #include <unistd.h>
 
