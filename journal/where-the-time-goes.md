@@ -8,7 +8,7 @@ bench/scale/launch.py --hosts hosts calm --binary $PWD/build/bin/metalog --dir /
   --rate 0 --function-hosts 612 --warmup 6 --trim 4 --seconds 10 --skeleton "$PWD/build/bin/skeleton reporters=1 gateways=0 seconds=3"
 ```
 
-In short, a step takes 1.7 to 2.0 times what its hops need on the loaded network, and 2.6 to 3.1 times on the idle one. [The second table](#the-third-cluster) is of the finished build, and [a list](#what-stands-in-the-way) says what stands in the way.
+In short, a step takes 1.7 to 2.3 times what its hops need on the loaded network, and 2.4 to 3.1 times on the idle one. [The second table](#the-third-cluster) is of the finished build, and [a list](#what-stands-in-the-way) says what stands in the way.
 
 ## The first cluster
 The question was where a step's time goes, how far that is from the hardware's limit, and what this release (46ae4405) gains over 0.5.0.
@@ -262,3 +262,11 @@ The margin loses that gain, since in a closed loop the others do little more tha
 
 ## The fifth cluster
 The question was whether quieter hosts let overlapped calls reach 2M, and what the serial step gains there.
+But its hosts were the busiest of all, with an idle round trip of 4.6 to 5.0 ms, so the first half stays open. The figures are thousands of steps/s, and no answer was wrong.
+
+| load | 0.5.0 | 22cff95f | each pair's ratio |
+| --- | --- | --- | --- |
+| serial | 349; 325; 406 | 540; 601; 617 | 1.55; 1.85; 1.52 |
+| overlapped | 652; 380; 846 | 719; 848; 1,086 | 1.10; 2.23; 1.28 |
+
+Over both clusters' six pairs, the serial step's median ratio is 1.49, which meets the target of 1.4. Two pairs were under it. The five clusters and the small one took 298 core-hours.
