@@ -47,17 +47,17 @@ Loans, batches, the standby and the rest were read and tried in the same way, by
 These found nothing:
 
 - **The SDKs' shortcut.** 1,200 random programs got signals, cancels, inner steps and failures in the middle of steps. Their calls, undos and results were the same before and after it, in blocking Python, asyncio and TypeScript, but for those with that signal to themselves.
-- **Passes that spill,** with kills, damaged files and erasures among them, in three runs. Nor did 170 purges that may skip a held file leave any data.
+- **Passes that spill,** with kills, damaged files and erasures among them, in three runs. Nor did 162 purges that may skip a held file leave any data.
 - **A quiet tenant** beside one flood or six, with restarts of a storage node and an engine. No call failed, and the slowest took 0.74 s (measured, in one run).
 - **The sandbox, pauses and traces** followed the manual, but for a dead letter that came late in a sandbox.
 
 ### The recorder's counts
-It ran on eleven builds from 46ae4405 to 2256e768, each for a few minutes, so this is no check of the final code.
+It ran on 13 builds from 46ae4405 to 77a1faef, each for a few minutes, so this is no check of the final code.
 
 | shape | clean runs |
 | --- | --- |
-| drawn | 69 |
-| `cold` | 82 |
+| drawn | 72 |
+| `cold` | 83 |
 | `upgrade` from 0.5.0 | 27 |
 
 In 53 of the cold runs, pages gave 302,000 answers, and the log took 98,000 reads of the disk. So pages served most of what needed the disk, but only 27% of all 1.1 million fetches.
