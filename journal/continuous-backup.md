@@ -88,6 +88,7 @@ bench/machine/backup.py cost disaster --store-cores 4 --up "--cores 24" --bench 
 | Lost with the whole cluster, at 100,000 steps a second with holds, trims and erasures, and a storage node killed 2 s before | At most 2.15 and 2.19 s, in two runs. The 139,001 and 136,250 records that were compared were equal. |
 | The peak without the backup | 938,000, 1,008,000 and 1,021,000 steps a second, with an append p99 of 16 to 17 ms |
 | With it, by turns | 870,000, 878,000 and 913,000, which is 0.87 times, with 17 to 20 ms. The worst lags were 9.4, 6.3 and 1.5 s. |
+| The same after the changes below, in five turns on a noisier host | 883,000 to 995,000 without and 723,000 to 882,000 with: 0.87 times by the medians, and 0.75 to 0.97 by pairs. The lag stayed within 2.4 s. The load now began only after the first copy. |
 | An idle cluster | 0.1% of a core on each storage node, and no write (the latter simulated) |
 
 ## Where the time goes
@@ -101,9 +102,11 @@ At the peak 26 of the 28 cores are busy, so the backup costs what it computes. O
 | the S3 library | | 0.35 | It copies and sends. |
 | engines | 4.1 | 4.4 | Nothing. They only share caches and cores' siblings with the rest, the store included. |
 
-The limit is one checksum and one send of a step's 345 bytes: 0.5 µs for MD5 at 710 MB/s, and about 0.2 for the send. The store used 3.8 of its 4 cores, so it had no room to catch up after a late start.
+The limit is one checksum and one send of a step's 345 bytes: 0.5 µs for MD5 at 710 MB/s, and about 0.2 for the send. The store used 3.8 of its 4 cores. The long lags most likely came from a load that began before the first copy was whole.
 
 An object is now encoded in one pass, and its filter takes only the tags' cheap hash. MD5 stays, at about two fifths of what is left. SeaweedFS 4.18 stored an object with a wrong CRC32, CRC32C, CRC64, SHA-1 or SHA-256, signed or not, and refused only a wrong MD5 (measured). A damaged put would otherwise show only at a restore.
+
+**The aim of a tenth is missed, and those two changes showed no gain.** I expected 0.5 µs a step from them. But in the second set the machine's cores waited 70 s for their host, against 10 s in the first, and the runs spread by more than that gain. What stands in the way is MD5, the copies between the storage loop and the socket, and a store on the same machine. A store on another machine wasn't tried.
 
 ## Left to do
 - Compression, which needs a new version of the objects.
