@@ -101,3 +101,21 @@ Skipping births while a loop is busy was rejected by reasoning, and not measured
 
 **The best plan is to begin a page only at a tag's fourth record,** whether by a birth or by a fetch, and then to make it whole with three reads. The young tags would run as they do with `storage.live=0`, at 0.9 times.
 In the deep job a shipment would pay those three reads and about three more for its early steps, or 0.3 a step, and write a tenth less (computed). That is a fifth more reads where the deep rate only just meets its aim, so both must be timed before it goes in. It doesn't help appends to tags that have a page. For those, a page could stay behind once it has gained several records unread, and be healed later.
+
+## The finished build was slower
+9476ba63 ran by turns with 0.5.0 on a quiet host, with new seeds. [Performance](../docs/performance.md#a-deep-log) has the runs. Its closed loop did 22,000 to 33,000 steps/s, which is 0.7 to 0.9 times 0.5.0's, with 2.0 to 2.5 reads a step. The earlier build had done 41,000 and 53,000, with 1.6 to 1.8.
+The cause isn't traced. That build had 19 s more of warm-up, so pages that the ageing left behind may still be filling here. The search for a deep rate only descends from the closed loop's rate, which held at once each time. So the ratios of 1.6 to 2.4 are lower bounds. The earlier runs were these:
+
+| | 0.5.0 | the earlier build |
+| --- | --- | --- |
+| **the deep rate, in steps/s** | 12,024; 13,193; 17,590 | **36,918; 42,906;** 3,421 |
+| its disk reads for a step | 4.0 to 4.7 | 1.6 to 1.8 |
+| its disk reads a second; its busiest loop | 57,000 to 69,000; 69 to 76% | 64,000 to 69,000; 95 to 97%, in the first two |
+| closed loop, in thousands of steps/s | 36; 32; 38 | 41; 53; 21 |
+| wakes | 9.6; 10.6; 11.2 | 66; 70; 17 |
+| appends alone, in the ageing | 320; 286; 286 | 111; 118; 79 |
+| disk reads for a cold resume of 20 records | 23 to 25 | 3.5; 3.3; 4.8 |
+| the same just after a failover | 21 to 23 | 3.2; 3.2; 5.4 |
+| and just after a restart of all storage nodes | 26 to 29 | 7.1; 3.3; 5.2 |
+| 20,000 resumes at once, in thousands a second | 3.0 to 3.7 | 31; 33; 13 |
+| room on the disks, in GB | 10.5 | 12.7 to 15.1 |

@@ -110,3 +110,6 @@ These were tried, and none was kept. They are in the commit "Keep the trials of 
 ## The generator
 It takes 2.2 µs a step on one thread, 3.8 on eight at the peak, and 7.5 at 750,000, where its turns are tiny. Its profile is flat: no function has 6%.
 A turn each 0.2 ms cut the 7.5 to 6.0 and 6.3, and the engines' 4.6 to 4.1. It wasn't kept, since it would add its own delay to every latency that the benchmark reports, and half of the cores are idle at the peak.
+
+## The p99 of 10 ms didn't recur
+At faae0295, by turns with 0.5.0, the appends' p99 at 750,000 steps/s was 29, 20 and 25 ms, against 18, 15 and 53. The window was the one that had given 9.8 to 10.0 ms. Whether the machine or a later change differs isn't known. An earlier set by turns, before the slower merges, had 14, 29 and 18 against 32, 38 and 56, and peaks of 1,285, 989 and 1,213 thousand against 993, 889 and 932.
