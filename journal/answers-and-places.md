@@ -137,3 +137,13 @@ An idle log's time stands still, so an engine adds the time since it saw the las
 | upgrades | Saved departures, keys' periods and errands' full reports wait for cluster version 3. An old dispatcher asks for no report, and an old handler's claims name no call, so they count until its success. |
 | quotas | `freed/` counts against the function's tenant. If it is refused, the report still frees the place. |
 | late attempts | `freed/` has its run's date, and a revocation has a condition. |
+
+## The rules in detail, as of 0.6.0
+
+A dispatcher that is stopped lists its open calls with places in `$workflows/orphans`. The others leave those places alone, and don't call those workflows, until the runs are over or the calls would have timed out. The tag is held for that long.
+
+If a dispatcher is lost, or its heartbeats show a new boot, the limits for which it had bids give no places until its successors have listed its calls there, and have revoked the others. One that starts, or doesn't know those bids, searches at every limit. A search begins again whenever partitions move.
+It reads the histories of the workflows that wait for these limits, or that were active or left a limit within a timeout. From cluster version 3 on, a saved table lists those that left one, since they may have ended.
+If an erasure or a trim has taken recent records of such a workflow, the limits stay shut until its calls would have timed out. A dispatcher that merely starts skips that wait if all heartbeats say that none has lately been lost.
+
+A dispatcher gives a place only while its own last heartbeat is too recent for the others to have dropped it. If one that was dropped comes back with open calls, the others give up the idle places that they have taken over.

@@ -18,3 +18,9 @@ An answer's body may quote the workflow's data, and no erasure reaches the dispa
 
 ## Costs
 Such a call takes two more appends. If its runner dies, the call is made again within seconds, unless it has places and an open claim shows that it uses them.
+
+## The rules in detail, as of 0.6.0
+
+A dispatcher's heartbeats name the functions that it can't connect to, and the others say whether they can. All try that once a second, with a connection on which they send nothing.
+If another gets through, it makes those calls as *errands*. Orders and answers go through tags under `$workflows/errands/`, while tables and places stay where they are.
+An answer's body never goes there, since no erasure would reach it. The errand's runner records a failure in the history itself.

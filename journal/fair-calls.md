@@ -72,3 +72,8 @@ A takeover of small tables then takes under 2.8 s whenever the dispatcher dies (
 
 With ten million among four dispatchers, the tables took 89 bytes for each, with IDs of 45 bytes, and the engines 933 MiB. The slowest signal took 5.2 s, and with one million 1.9 s. These are single measured runs with one copy of the log,
 in which the three successors shared four busy cores with everything else.
+
+## The rules in detail, as of 0.6.0
+
+A function's `concurrency` is a pool of *places*, which the dispatchers divide by demand through *bids* in their heartbeats in the log.
+A dispatcher with many bids states only those that have changed since its last heartbeat, which it names. One that has missed that asks for all of them, and takes no further place until then.

@@ -50,3 +50,10 @@ A model that wrote none of this found two bugs by reading, and saw each on a rea
 ## A registration holds for the next start
 Engines polled the registry twice a second, so a workflow that started right after `register` could go to the function of a shorter prefix. Reading the registry for each page of notes would cost every workflow a read.
 Having `register` await each dispatcher's heartbeat would rest on a clock for one that is paused. So a change is announced among each partition's notes, where the log orders it before any later start. That costs one append for each shard.
+
+## The rules in detail, as of 0.6.0
+
+To list workflows, an engine loads its own copy of the tables. Dispatchers also index ended workflows by outcome and label, in tags under `$workflows/`. Without dispatchers, a list reads the results among the notes instead.
+A table that cluster version 1 saved lacks self-run workflows and is marked as incomplete, so lists then go through the held tags.
+The self-run workflows of SDKs before 0.5.0 have no note. So after the tables' last row, a list goes through the held tags in the order of their hashes, about 16,000 for each page.
+All of these give only candidates, and each row is read from the workflow's own tag with the caller's token.

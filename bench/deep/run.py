@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """Ages a log until it is far larger than storage's caches, and measures the main job on it.
 
-It checks every answer, and stops at a wrong one. docs/benchmark.md explains the parts and the results.
+It checks every answer, and stops at a wrong one. README.md explains the parts and the results.
 """
 
 import argparse

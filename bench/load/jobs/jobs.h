@@ -1,4 +1,4 @@
-// The workloads. docs/benchmark.md describes each.
+// The workloads. docs/benchmark.md and bench/README.md describe them.
 #pragma once
 
 #include "bench/load/function.h"

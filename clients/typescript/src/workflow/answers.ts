@@ -1,4 +1,4 @@
-// What a handler says of a call. docs/protocol/dispatcher.md describes both forms.
+// What a handler says of a call. clients/handler-protocol.md describes both forms.
 import type { LimitUse } from "./loans.js";
 
 const MAX_NAMED_CLAIMS = 32;

@@ -1,4 +1,4 @@
-// A loan is a place under a limit that a call has got before asking. docs/protocol/dispatcher.md has the rules.
+// A loan is a place under a limit that a call has got before asking. clients/handler-protocol.md has the rules.
 import { CALL_PREFIX, type Entry, FAILURE_PREFIX, fieldsOf, SUSPEND_PREFIX } from "./entries.js";
 
 export interface LimitUse {

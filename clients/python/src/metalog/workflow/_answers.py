@@ -1,4 +1,4 @@
-"""What a handler says of a call. docs/protocol/dispatcher.md describes both forms."""
+"""What a handler says of a call. clients/handler-protocol.md describes both forms."""
 
 import json
 from collections.abc import Mapping, Sequence

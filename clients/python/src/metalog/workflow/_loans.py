@@ -1,4 +1,4 @@
-"""A loan is a place under a limit that a call has got before asking. docs/protocol/dispatcher.md has more."""
+"""A loan is a place under a limit that a call has got before asking. clients/handler-protocol.md has more."""
 
 import math
 import time
