@@ -117,3 +117,7 @@ These ran side by side on the quiet machine, with nine cores each (measured).
 
 Two fragile stories had real causes (simulated). A flooded primary gets its cuts behind its requests, and passed for deaf on 11 seeds of 200. It now has 300 ms longer while it reports that a third of its requests wait, and one seed is left.
 A pull window took pages that were synced together for the rate of one short round, and opened fivefold. `Floods.AQuietTenant*` still exceeded its limit on one seed of 220.
+
+## The rules in detail, as of 0.6.0
+
+A busy loop sleeps briefly between turns, so that each turn handles many messages. In a flood on a full host, where it waits for its core, it sleeps for up to 2 ms and leaves that time to the others. A lightly loaded one busy-polls while it awaits an answer, because waking up takes time. A loop with distant peers also polls whenever it is over a quarter busy, and then uses a whole core.

@@ -130,3 +130,11 @@ locks, or take one from a host that has paused.
 - It writes a manifest into its claim, makes its next claim, and renames the first. So once it has lost its claim, it changes no manifest.
 - It deletes a piece only if neither manifest names it, and if its claim was still there after it had listed that piece.
 - A restore takes no lock. If a piece is missing and the manifest has changed, it says that a newer backup has replaced this one.
+
+## The rules in detail, as of 0.6.0
+
+A network file system may ignore locks, so the right to change the folder is a *ticket* file, and each backup first deletes all other tickets. It writes each manifest by renaming its ticket, which fails once another backup has deleted that.
+
+A restore verifies every checksum, and adds entries to the metalog's snapshot: a new incarnation, the new members, and a thousand empty epochs for each shard. Those epochs kill whatever a left-out host wrote after its last saved anchor. The entries depend only on the backup, the
+configuration and the restore's ID, so the hosts needn't talk to each other. The same storage nodes get the shards that they had, and others get them by size, largest first. Each loop writes its shards merged by age, so that trims free whole segments.
+The rest is an ordinary start, in which the replicas index their logs.

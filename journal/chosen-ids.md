@@ -67,3 +67,12 @@ Now the engine asks each further tag's primary, with the home tag and the ID and
 ## Whether a trimmed tag was a workflow's
 Two answers depend on that: whether a plain signal comes too late, and whether `context.start` may say that the ID had run. An input left a marker for it, but only in a cluster that had never forgotten a tag.
 Now every input and every result does. Where a forgetting has taken even that, `context.start` raises `StartInDoubt`. Making it exact [was tried, and gave wrong answers](bugs/workflows.md#inner-start-after-a-forgetting-does-nothing).
+
+## The rules in detail, as of 0.6.0
+
+The ID of a signal, a key's operation or a start [counts for a day](../docs/promises.md#ids-that-callers-choose). `src/common/wire/chosen_ids.cc` says which records have such an ID.
+
+- When a replica settles such a record, it indexes a hash of the tag and the ID as a marker, in a space of the index that no trim or forgetting reaches.
+- The primary looks there for an ID that no kept record has.
+- Each replica lets merges drop the markers that are old enough, by the metalog's count of the time for which the cluster has served.
+- New replicas and backups get them in the same pages as the tags' markers. A fixed part of the key tells the two apart.

@@ -111,3 +111,15 @@ An object is now encoded in one pass, and its filter takes only the tags' cheap 
 ## Left to do
 - Compression, which needs a new version of the objects.
 - No test has used AWS itself, or any credentials but static keys.
+
+## The rules in detail, as of 0.6.0
+
+- There is a stream for each storage loop, up to 64. That loop's node runs it, or another while that node has no primaries.
+- A stream's object is created once, after the one before it. Of two copiers, one finds its key taken, and waits until the other is silent.
+- A *base* is a shard's markers and held file. It enters a head only after a fence, so it fits every point from that head on. Bases are renewed once trims have freed a sixteenth of the log, and more than they cost.
+- Once a restore would read 100,000 small objects of a stream, the log is copied again with the bases, into large ones.
+- A point is *whole* if each stream has bases from before it, and the log from those to its lengths with no gap.
+- No object or point is written before the bucket's pages list every erasure that it may reflect. A restore applies all that they list. The leader counts the pages like a storage loop, so it neither ends `erase --wait` nor drops an erasure before they have it.
+- An object changes only when a sweep redacts it, under `If-Match`. An erasure of a later life is swept only from objects of its own history.
+- What the newest whole point from before `keep` doesn't need is deleted. Age is the cluster's served time, so neither a wrong clock nor an outage deletes anything.
+- A *life* is one unbroken backup. A restore, a log that has gone back, a lost object or missed erasures begin the next, with a full copy. A cluster that finds the life of a later restore stops.

@@ -36,3 +36,7 @@ Asking for the list of schedules instead would make every `status` load the tabl
 ## One `show`
 Both SDKs now ask the engine, which gained `steps`. This deletes less than expected, about 35 lines in each, but a new field is written once. An awaited child comes from the suspension, since only a run knows which children it still awaits.
 The route used to read the dispatchers' roster first, and so would have failed with that shard. It now does so last, only for a workflow that needs a function, and within half of the timeout.
+
+## The rules in detail, as of 0.6.0
+
+A restart lists its copy in a held tag on the workflow's shard, and makes the copy only if it then finds the workflow unerased. An engine reads that list before it sends an erasure, and again before it answers. It refuses while a listed copy has its data or may still come. So of a restart and an erasure that overlap, at least one sees the other.

@@ -60,3 +60,7 @@ So `live-places` has only their positions, at 16 bytes for each copy, unsynced, 
 
 It is a partial cure. Records that lie more than 32 KiB from their neighbours aren't loaded, and a herd that comes before the load has ended still goes to the disk.
 A follower that takes over has no list unless it was read before. It could keep the positions without the records, for about one more cache miss for each record, and load them in the same way. That wasn't built.
+
+## The rules in detail, as of 0.6.0
+
+A bad page of the index is mended from parity, and a lost index is rebuilt from the log. A file of the index, or of drafts, that is removed while it is open is written again.

@@ -67,3 +67,10 @@ The check used to ask about every shard of the cluster. It now asks only about t
 A fifth of the random runs end by setting files aside and flipping bits on most or all replicas, and undoing that up to 13 s later. The audit then demands every record. The runs also lose single files for good, within f.
 At first each replica lost a file of any kind, so one nearly always stayed whole, and 200 seeds missed the old bug when it was put back. Now all lose the same kind.
 The stories are `LostFiles`. The case `missing-segment-destroys-later-ones` fails on 0.3.0.
+
+## The rules in detail, as of 0.6.0
+
+Other losses make a loop cut its log or empty its folder, and refill. But a file may come back, and every replica may have the same trouble. So a loop destroys nothing before it knows that other replicas have all of its shards' ordered entries.
+A copy that has failed needs one such replica, and a copy that may be sound needs f+1. Until then the loop stands still, or only the shard if that alone lacks its index. It first has the metalog void its own reports, so that two loops never count on each other.
+A replica may also have bad blocks that nobody has found yet. So nothing goes before one peer has read its own copy back from its disk.
+The segments behind a hole also stay until the refill has passed them, and stand in for peers that are lost meanwhile.

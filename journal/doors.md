@@ -42,3 +42,8 @@ shown. `engine.doors_from_relays=0` still gives the old shape.
 ## What it costs
 All three replicas now serve reads, so each keeps the live tags' records, and only the primary keeps a line for its disk. A follower
 also lags its primary by a turn. At 180 engines, answers that were too old rose from 0.63% of the reads to 0.81% (one run each, slowed clocks).
+
+## The rules in detail, as of 0.6.0
+
+If every relay wrote to every storage loop, that traffic would grow with the square of the cluster's size. So in all but small clusters, a relay reaches each group of
+replicas through one member, its *gateway*. The gateway answers fetches from its memory, and passes appends on to the primary. It also passes on a fetch that needs the disk, unless the engine is repeating that after a silence or a refusal. Relays take a group's members in turn, so a multiple of three relays loads them evenly.

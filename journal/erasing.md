@@ -107,3 +107,15 @@ that it has an answer which could be affected, it asks again under a new token.
 The same kind was then sought in every message that carries data. A replica that is cut off from its peers still purges, so the metalog can compact an erasure whose record has yet to reach it. A late batch, pulled batch or page of a
 held file then put the data on its disk for good, and it served it (simulated). Now each of those says how many erasures its sender knew of, as a link already did. That costs a batch 8 bytes.
 And a read that joined another's repeated fetch could be given the late answer to the first fetch. Now it shares only an answer to the fetch that it joined, or to a later one.
+
+## The rules in detail, as of 0.6.0
+
+Reads filter by sequence number. But a log's entries don't store their numbers, and some, such as the links of an append that was given up, never get one. So the leader first asks the tag's primary for a
+*boundary* in its log, and for the few records before that boundary that lie past `upto`. The erasure covers all of the tag's other entries before the boundary.
+The boundary is usually the log's end. If too many records lie past `upto`, the primary reads the tag's records, and puts it soon after the last one that is erased.
+
+Each segment has a Bloom filter of its entries' home tags, and a sorted list of their hashes that confirms a match. A storage loop reads the segments that match, and rewrites those that have erased data. It also rewrites the held files that have a copy of an erased tag's records, deletes spare files, and clears its caches.
+
+The metalog lists every erasure that some loop has yet to purge, and the newest of the others. A disk that is too old for that list is refilled from a healthy replica.
+Each replica also indexes how far its shard's tags were erased, so that it knows a repeat of a call that is no longer listed. A rebuilt replica copies that from its peers, and until then refuses no call as too old. A backup keeps it in its manifest.
+[The journal](erasing.md#the-rules-in-detail) lists the races with links, repairs, restores and backups, and the rule for each.

@@ -63,3 +63,7 @@ time that grows with their number. It waits that long twice, and returns to a re
 So a cluster of 600 engines that loses all its relays serves again after 2 to 8 s. Two seconds after it is back with a relay, an engine closes its
 connections to the replicas. In a large cluster, relays and storage loops hold back too, each by the number of its own role:
 0.1 to 0.3 s for 72 relays that have lost every hub.
+
+## The rules in detail, as of 0.6.0
+
+A relay that can't connect to any replica of some shard tells its engines, which then reach that shard through the spare or directly. If connections to a cluster's only relay keep breaking, a node stays away from it for up to half a minute at a time.

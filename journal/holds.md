@@ -203,3 +203,11 @@ front is given back after the next checkpoint. Peers and backups then copy it as
 
 A scrub reads the held file at 1 MiB/s. A damaged file is rewritten, and stays in use until the new one is whole. What a pass can't read, there
 or in the log, it asks its peers for, by tag and number.
+
+## The rules in detail, as of 0.6.0
+
+A replica finds a tag's hold by applying the changes that its index has to what its held file says. It reads them a page in each turn, and keeps the result for a busy tag.
+
+A restart cuts a held file back to the checkpoint, and writes other chunks there, so a checksum doesn't prove that a chunk is the right one. A read therefore compares the chunk's tag and number with the index.
+The scrub, and copies for peers and backups, compare each stretch with a hash that the index keeps of it.
+A copy under a further tag has no hash of its ID in the file. The index has one under a derived key, and a replica adds those that an earlier release left out.

@@ -33,3 +33,16 @@ A late `clear` holds up its key's writers for half a second.
 ## What remains
 - A `take` or `acquire` whose call has failed as `unknown` may still get its first lease, if something keeps its connection open. That can't be told from a lost answer.
 - A quota has no sequence number, and a client takes an error's `seq` for one. So over `api`, the caller must give `if_version`, as the command line does.
+
+## The rules in detail, as of 0.6.0
+
+If an attempt fails as `conflict` with `retry`, the client sends it again at once, with the error's `seq` as `upto`. Its caller is still waiting, so nothing up to that number is later than the call.
+A late attempt has nobody to do that for it. A call that replaces gets its first `upto` in this way, which costs one round trip. That `seq` doesn't count for the client's mark.
+
+A request that replaces, and has neither `since` nor `upto`, counts as new for half a second after its arrival. After that, its `upto` is the engine's tail at the end of that time.
+So it is safe against a paused or cut-off engine, but not against a delay on its way there.
+
+A key's commit and a queue's round serve several calls with one append, which carries the oldest of their dates. If the log refuses it, each caller of a key gets a turn of its own, and each consumer is asked for a new date, also those whose turn has yet to come.
+Only those that still wait come back.
+
+A busy key changes before any further attempt of `state/clear` can arrive. So a refused attempt appends a request for priority, to which other writers give way for half a second.

@@ -63,3 +63,18 @@ Peers that were paused in turn [got a sound node blamed](bugs/disks.md#paused-pe
 They change only when a message is sent and when a primary is replaced, so trims, holds, erasures, restores, quotas and late attempts see nothing new. Only the large probe is a new format, and it waits for cluster version 3. The simulator's random runs reach all but that probe's failure.
 
 The scripts that traced the drill are in the history, at 10783160.
+
+## The rules in detail, as of 0.6.0
+
+A broken connection is noticed at once, and silence within a fraction of a second. These rules prevent needless failovers:
+
+- A primary's silence is compared with the other storage loops', because a slow leader or network makes them all late.
+- Silence is measured on a clock that stops while the sequencer is paused.
+- A follower that is behind with its input, or is receiving a slow message from the primary, reports that entries may be waiting for it. The primary then gets 16 times as long to have them ordered, as it does while they wait for disks.
+- A shard's timeouts double with each failover until it makes progress.
+
+A node that answers may still be of no use. So a primary or a leader also loses its duty if its disk hangs, if those who need it can't reach it, or if it is much slower than its peers for about a second.
+So does a primary at which requests wait although it does less than most storage loops do with ease.
+So does one that can reach no replica of another shard, if a follower can, and one whose own probes show that it can't send large packets. A storage loop that leads no shard drives no primary back to a node that it has missed within a minute. A leader gives way to a sequencer that more engines reach.
+With 12 storage nodes or more, it also gives way to one whose round trips have had under half of its jitter for three seconds, because every step waits for the leader's machine several times.
+Failover, moves, `status` and the retention all go by one judgement of each replica, which `grade.h` defines.

@@ -23,3 +23,14 @@ These were weighed, and not built.
 
 ## The cost
 Each round of moves takes a few more entries. Until an upgrade is finalized no newcomers are listed, and the old rule holds.
+
+## The rules in detail, as of 0.6.0
+
+To move a replica, the leader adds the new one, waits until it has caught up, and then removes the old one and starts an epoch. It keeps no plan, so a new leader carries on from the metalog alone.
+Growth and drains move up to a quarter of the shards at once, and repairs all of them. While a replica moves within its domain, that domain has one more, but counts for at most f in a cut.
+That limit applies only if the shard has enough domains without its *newcomers*, the replicas that have never caught up. The metalog lists those. They count as no copy, so their boots need not guard what they have. Cuts, failover, moves and `status` all take this rule from `quorum.h`.
+A replica that stays first reads its whole copy from its disk, so that unnoticed damage is mended while the old replica is still there. Just before that one is removed, cuts stop counting it, so that the others hold everything that is ordered, even if they are slower.
+
+Storage loops report their room and their replicas' sizes. A copy begins only where it leaves a tenth of the room free, or, for a draining node, where it fits at all. A newcomer that fills its loop all the same is dropped.
+
+Primaries and replicas are balanced by their shards' rates of appends. A shard counts as heavier only after it has clearly been so for five seconds, or for five minutes where replicas would move. Reads aren't measured.

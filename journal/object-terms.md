@@ -10,3 +10,9 @@ A replica can be ahead of the engine that reads it. So before a grant, the engin
 **Limits.** The clock must not be behind the one that last raised the offset, and the lost log must have averaged under two million records a second since then.
 
 **The key** tells [a forged offer](bugs/security.md#forged-offer-appends-an-empty-record) from a real one.
+
+## The rules in detail, as of 0.6.0
+
+Whoever may append to a key can forge an offer. So the mark's ID has a *seal*, which an engine makes with the cluster's secret if the transaction's token may append to the home. An engine aborts a sealed offer with its own rights.
+A real offer's secret may have been retired. So it also has a *stamp*, whose key stays in the metalog. No transaction commits without stamps, so an offer that lacks one is simply overwritten.
+Any other offer, such as one from before that version, is aborted with the writer's rights, and only if its home is a key.

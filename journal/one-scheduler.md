@@ -87,3 +87,19 @@ The unit tests of usual loads, of peers' work and of a line's limit in time went
 - **Passes and copies share one floor,** so a shrink onto full hosts takes over twice as long.
 - **Crowds of connections.** With 5,000 TLS clients, `send` is 43% of an engine's time, at one packet for each answer. After a restart the generator's handshakes were the limit, and the engine was mostly idle. Idle fallback connections didn't show in the profile.
 - `flood-outlasts-its-cause` still fails: 80 to 86% of the steps were surely timely afterwards, against just under 90% before. The clients' backlog takes ten seconds to drain.
+
+## The rules in detail, as of 0.6.0
+
+**Weights.** Each loop gives a [tenant](../docs/security.md#tenants) its part of the last minute's work, less four times what of that was marked. Tenants that bring more than they have earned share an eighth, and get no extra turns on a full host. So a steady tenant keeps its rate when others flood.
+
+**Turns.** In a storage loop's turn, each tenant may bring its weight of work, and the rest waits in its line. Links, reads of the disk and large answers count too. Cuts, reports and replication never wait.
+Copies and passes get a share of the loop's time, which shrinks to a tenth while users wait. A copy still gains on its log, and one that its shard waits for isn't slowed.
+
+**Marks.** An answer is marked if its request has waited long in a line. A loop that is behind also marks the busiest engines of the tenants that are furthest over their weights.
+A wait for a core counts only against a tenant whose load has just risen, since smaller batches would only prolong it.
+
+**Credits.** An engine limits the work that each tenant has under way at each shard, as a TCP congestion window does. The *credit* shrinks when nearly all answers are marked, and otherwise grows back.
+Requests without credit wait in a line, where the tenant's clients take turns, so a shard that is down or flooded holds up only its own requests. If memory runs short, those that wait for a silent shard give theirs up, and get `unavailable` after a second, so their clients hold them instead. An engine also reads only so much of each tenant's requests in one turn.
+
+**Windows.** When many of a client's requests queue at the engine or at a disk, the engine tells it so, and the client has fewer calls under way. The rest wait in [its backlog](../docs/errors.md#overload).
+A client whose requests wait in a moving line for half a second gets `overloaded` for further ones.

@@ -64,3 +64,11 @@ This is one profile of two million, over all of storage's threads:
 | the gathering itself | under 3% |
 
 No part is large. What would halve it is a stored hold of one posting and fewer bytes, which needs another format of the held files.
+
+## The rules in detail, as of 0.6.0
+
+Such a *pass* goes through the tags by key, and notes where their records lie. It then reads the log once, together with the loop's other passes, and sorts the records back into the tags' order.
+If they don't fit in memory it sorts them in a scratch file, which takes at most a quarter of the disk's free room. With less room, it reads the log once for each part of the tags.
+
+When more than half of the held file has been released, the replica rewrites the rest into a new file. If the disk has no room for that, it moves the live records from the file's front to its end,
+and punches a hole in the front.

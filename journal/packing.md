@@ -30,3 +30,10 @@ A packed file that was lost is [packed again](bugs/disks.md#lost-packed-segments
 
 A patch of a packed file must read the disk blocks that it shares with its neighbours. If one can't be read, the patch [waits until the neighbours have been fetched too](bugs/disks.md#bad-sectors-in-packed-segments-stop-shards).
 Writing zeros for the neighbours was rejected, since a read may fail for a passing reason, and no peer has given their bytes yet.
+
+## The rules in detail, as of 0.6.0
+
+A loop's shards are mixed in its segments, so a shard that moves away frees none of them. A loop that is over a quarter full then *packs* them: it rewrites one at a time without that shard's bytes, and serves on meanwhile. A purge waits for at most one of them.
+
+A loop that stays full estimates what a new copy of its shards would take.
+If that leaves a tenth of its room free, and f+1 other replicas are healthy, it empties its folder and refills.

@@ -108,3 +108,19 @@ That commit ran by turns with f3eb1ba7 on 32 cores, with the commands of `docs/p
 | an idle append's median, in ms | 1.48; 1.48; 1.48; 1.46; 1.80 | 1.52; 1.34; 1.51; 1.29; 1.38 |
 
 So the peak is 0.97 times as high, and the idle append takes 0.93 times as long, where the aim was 0.75. Three earlier turns, on a host that stole much time, peaked at 1,186, 1,016 and 711 against 843, 813 and 728.
+
+## The rules in detail, as of 0.6.0
+
+1. The leader sends each entry to its quickest set when it sends it to its followers. The other sets get it a little later, or at once if that set is late. So a paused shard holds up no other.
+2. A witness keeps the newest entries that it was sent: all that were uncommitted, and a few kilobytes of earlier ones. It takes none that would leave a gap, and the leader then sends them all. It needs no leader and no registration for that.
+3. A cut, or a change of the panel or of the sequencers, is committed only when f+1 of any one set have synced an entry of the leader's term that is no earlier. The panel before that entry judges it, and no timer lifts the wait. Other entries wait in the same way only while a set answers.
+4. After its pre-votes, the candidate of an election by all hears all but f of every set, in every panel from its commit index on. It takes the newest log that they keep. If that doesn't continue its own, it refuses to lead.
+5. It then has f+1 of every set sync an *era* that is higher than any of theirs. Its term is that era times a billion, so sequencers that have lost terms use none twice.
+
+- when: then
+- a witness's disk is empty: It counts in an election only once the metalog has registered its boot. If more than f of a set are empty, the election hears the whole set.
+- a set is silent, or its replicas move: The leader changes the panel.
+- no set answers: The leader proposes no cut. If one is waiting, it steps down and *retracts* what it hasn't committed, so that the next leader can take commands.
+- too few witnesses are left: Nothing waits for a node that has been removed, nor for one that is [excused](../docs/monitoring.md#no-sequencer-leads), until a leader has committed. All the other witnesses must then answer.
+
+A new or restored cluster names its first panel before any cut. Until an upgraded one has its first, up to nine storage nodes sync only each cut's place, and halt on a metalog that lacks it. No cut follows the first panel until enough of them have synced its place.

@@ -32,3 +32,13 @@ All were judged on paper.
 | Exempt a page that has records and an `upto`. | It is safe only if the position came from the same snapshot, which the shard can't know. |
 
 Both checkers now report a page that leaves out a forgotten record past its `after`.
+
+## The rules in detail, as of 0.6.0
+
+A primary judges `if_last` before the append's cut, and a forgetting between the two would make the condition false. So the leader first announces each forgetting in the metalog.
+
+1. A primary that knows of the announcement holds back the conditions on tags that will be forgotten. It tells the leader once those that it had already admitted are ordered.
+2. After a second, the leader ends the epochs of the shards that haven't told it so, which drops their pending entries. It then announces no other forgetting for 10 s.
+3. The leader orders the forgetting, and the conditions that were held back get their conflicts.
+
+With a window of zero, the trim waits for its forgetting, so that readers see both at once. A new leader announces a forgetting again.

@@ -95,3 +95,28 @@ Always fencing the home first would have cost every transaction an append. Settl
 
 `context.apply` used to fail for ever once its ID's record was gone. Applying it again could count it twice, or bring erased data back, so it now ends with a `TerminalError`.
 A job whose taker had left during the append lost an attempt, and with `attempts=1` became a dead letter that nobody had seen. Engines now give such jobs back. Deliveries and attempts are counted apart, so that no receipt is ever given twice.
+
+## The rules in detail, as of 0.6.0
+
+After losing a race, an engine forwards the calls of that key, or of a queue, for ten seconds to one of the configuration's engines, chosen by a hash of the name. That is only for speed.
+
+Their reducers are built in. One round reads the value, runs all waiting calls, and appends the result once.
+Each token has its own rounds. Those that have lost a race try again one at a time, renewals first.
+
+Producers append jobs to `NAME/$items`. The queue's value has a cursor into that tag, and the jobs below the cursor that aren't done. Older items are released.
+Jobs with and without a delay have a cursor each, which is called a *lane*. The lanes of a round share the pages that they read. A lane that is full of long delays splits, and hands the shorter ones to a new lane.
+A lane that is full *parks* jobs that await a retry. It appends a list of them to the items, and keeps one entry for all, until the first is due or one is acknowledged. The list has none of their data, and follows them, so it needs no hold or erasure of its own.
+
+An engine measures the queues that it has served, with its own rights, for the metrics: up to 1,000 for each tenant, and 10,000 in all. The configuration's first three engines also look among the held tags for queues with jobs, at their start and ten minutes after each search. They list about 256 tags a second, so among many held tags a queue that nobody uses is found late.
+If a queue's value is deleted, the cursor begins again at its record's number. The log can't tell that from any other trimmed record's. So an engine that releases a tag first reads its last record, and if that is a queue's value, appends a note with its number to the items. A round that finds no value looks for the newest note. A full disk takes no note, so there the engine gives up the items below that number instead.
+A note may be missing, so each engine also remembers the last value that it saw. One that measures a deleted queue releases the items below that number for all. So a round that finds the value lost, and items that no note or memory accounts for, first waits for a measurement's time.
+A queue's value is always written with a hold, or its loss would delete the jobs that were put since a release. So a round that no call has asked for, as at the end of a lease, writes nothing if the tag isn't held.
+
+A job that has used up its attempts is copied to the dead letters beside the rounds, so a full or unreachable tag stops no other job. If there is no room, it moves once to the end of the items, so that trims can pass it.
+
+A lock's value has its holder and a line of waiters. In a new cluster, its fencing number is the sequence number of the record that granted it.
+Once all sequencers have restarted, the log may have gone back. The leader then raises an offset in the metalog, so that the next fence is at least twice the Unix time in microseconds. A fence is then the tail before its record plus that offset.
+Each place in the line has a ticket, which its engine remembers. So a waiter gets its place back if an earlier attempt of its call has left the line, and only the 128 lowest tickets need to be in the value.
+The lock is promised to the first waiter for a second. After three such promises have lapsed in a row, the line is emptied for a second, and only the waiters that are alive return to it.
+
+[Late attempts](../docs/protocol/late-calls.md) have a page of their own.

@@ -62,3 +62,13 @@ Ten rules were taken out in turn, and a story fails for each. One more has none:
 
 A model that wrote none of it then tried it on real processes. Steps were numbered by the bucket, and the metalog remembered the last number. So after a cancelled handover and a move to another bucket, the old site ignored a promotion. Steps now go on from the number in the newest point, and a decision is the metalog's last.
 One needless refusal is left. If all the old site's sequencers restart after its final point, clients that connect to it then get `restored` at the new site.
+
+## The rules in detail, as of 0.6.0
+
+- Its placement depends on its configuration alone, so hosts that begin at different points agree.
+- A loop gets no snapshot that has dropped an erasure which it has yet to purge, and no log from before an erasure that its snapshot has dropped. A host that is far behind therefore goes by way of earlier points.
+- Whatever else a replica would need peers for, the host restores anew.
+
+2. The command picks its point after the asking. A host takes a point only if it finds no asking afterwards, and the same holds for the expiry of older points. So no host is past the chosen point, and that stays whole.
+3. The decision names the point and the restore's ID. Each host follows to that point, and writes only its sequencers' folders, which carry the later erasures and fences.
+4. The old site's copiers stop at the decision, and its metalog takes no further step. A page of erasures counts only if there is no decision after it was written, so the hosts read every erasure that `erase --wait` has confirmed.

@@ -61,3 +61,7 @@ A pass that looks only at changed tags would need no rest. But commands are inde
 **The run on 32 cores with `--hold` and no trim has not been measured.** On one loop with one replica and `--trim 3`, storage took 4.8 µs a step with holds and 2.9 without, and the rate fell by 29% (measured once, on busy cores).
 In that profile pages are about 10% of storage's CPU, passes 6% and their jobs more, and admitting, settling and looking up holds 2 to 3% each. Nothing was changed for it.
 A third of the pass is the search for further tags' IDs under released tags. Skipping that where a shard has no further tags would help only the benchmark, since workflows' notes have them.
+
+## The rules in detail, as of 0.6.0
+
+The index has only the tags' keys, so a list reads each name from the log or the held file. A replica remembers how the names begin that a list with a prefix, or the quotas' census, has read. Later ones then skip the other tags, and the census reads no name twice.

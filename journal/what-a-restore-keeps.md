@@ -81,3 +81,16 @@ The command now lists the spared tags with the walk behind `metalog held`. A hel
 | upgrades | 0.5.0 never reads the list, and a stale one only adds fewer erasures. Spared tags are listed from version 3 on. |
 | quotas | The leader ignores reports of use at version 1, and engines repeat them. |
 | late attempts | A carried message names its restore, and changes nothing under another. |
+
+## The rules in detail, as of 0.6.0
+
+Erasures and locks' fences outlast a restore. The sequencers' folders have both in the metalog. Each storage loop saves them in its `erasures` file, just before its anchor, so a purge comes only after that. If the disk has no room for the file, the purge goes on without it.
+
+1. Each host reads a continuous backup's pages and newest points, and all its old folders, with those that earlier restores have set aside. From each that continues the backup's history it takes the later erasures, and limits them to the backup's records. It also takes the highest fence of any history, and at least what the backup's own can have reached in the time since.
+   If a folder's history left the backup's at a restore, and lists a further erasure that may cover records of both, the host refuses.
+2. Hosts may find different things, so these aren't part of the snapshot or the ID. Each new folder gets them as a `carried` file. An erasure spares a held copy by its content, so the restore itself erases any earlier record that has the same.
+3. Each loop sends what it carries to the leader, until it sees that in the metalog. It then deletes the file.
+4. A storage loop reports only after that. The leader registers none before f+1 storage nodes have reported, and every sequencer has said that it carries nothing more. No fence passes until a shard has a primary.
+
+Erasures only add up, and those that a deposed leader never committed had an unknown outcome, so the union of all lists is safe. Erased data comes back only if no sequencer's host knew of the erasure, nor the hosts of the first f+1 storage nodes to start.
+A release that knows no such file would ignore it. So the folder's label has the third cluster version until the file is gone.

@@ -27,3 +27,7 @@ All were judged on paper.
 ## Limits
 A hold from before the upgrade names no holder. Its next checkpoint marks it as a workflow's, though not as started, so the census keeps its search for other notes.
 An SDK of 0.3.0 can't end a workflow. Its run fails, and the new SDK's next run writes the result.
+
+## The rules in detail, as of 0.6.0
+
+The index keeps each tag's newest trimmed number as its *marker*, until the tag is forgotten. A workflow's `input` is also indexed under a second key, so a tag that has a marker and nothing under that key has never run. Replicas stop doing so at the first forgetting, and never do if the first cluster version has ordered a record.

@@ -76,3 +76,16 @@ An ID can't be used again right after a trim, and a forgotten workflow's ID is f
 
 ## A short retention at full speed
 A load that keeps a second of records [lost a quarter of its rate](cost-of-the-new-rules.md) to two minutes of IDs. By reading, merges and the probes of hot tags were to blame. [A profile](deep-index.md#what-the-window-of-request-ids-cost) found a larger cause.
+
+## The rules in detail, as of 0.6.0
+
+- The metalog's *ID point* is the trim point of one window ago. The leader raises it, and lets no forgetting pass it.
+- The primary refuses an ID that its index or held file still has, unless the tag is forgotten.
+- A posting under a further tag has a hash of the home tag and the ID. So that tag's primary refuses the link of a record that its hold still keeps.
+- If such a tag loses a record after its trim and before a pass has copied it, that pass copies a digest of the ID. It copies none for records that were given up before their trim.
+- If a release takes records at once, their window counts from the trim point at its cut. Forgettings spare its tag until the ID point has passed that, and the held file keeps the tag's marker meanwhile.
+  If a trim overtook the release, the primary logs that point in a second entry, for replicas that replay it much later.
+- The index and the held file drop an ID once the ID point has passed the trim or release that removed its record.
+- The primary refuses an attempt that is dated below the ID point, unless the tag's marker and hold show that it has lost nothing since.
+
+If a condition fails, no link is sent. So where the home tag may have lost a record since `if_last`, the engine asks each further tag's primary for the ID before it answers `conflict`.
