@@ -138,3 +138,14 @@ A network file system may ignore locks, so the right to change the folder is a *
 A restore verifies every checksum, and adds entries to the metalog's snapshot: a new incarnation, the new members, and a thousand empty epochs for each shard. Those epochs kill whatever a left-out host wrote after its last saved anchor. The entries depend only on the backup, the
 configuration and the restore's ID, so the hosts needn't talk to each other. The same storage nodes get the shards that they had, and others get them by size, largest first. Each loop writes its shards merged by age, so that trims free whole segments.
 The rest is an ordinary start, in which the replicas index their logs.
+
+Both join the cluster as a node does, so they need the secret and not a token. In place of `--config`, give `--dir`, or `--endpoint` with `--secret-file`. `erase --wait` waits for neither.
+
+A single backup is the log exactly as it was at one moment during the command. Run it again on the same folder, and it copies only what is new.
+
+- The folder is about the size of one replica. Only one backup at a time can use it.
+- It keeps only the newest backup. To keep an older one, copy the folder between backups: `flock FOLDER/metalog.lock cp -al FOLDER COPY`.
+- A backup carries on through failovers and trims. If it is interrupted or fills its disk, the previous backup stays whole, and the next run continues the work.
+- Each run verifies the folder's files and replaces damaged ones. `--quick` checks only their sizes.
+- It reads three times as fast as the log grows, and at least 6 MiB a second from each storage loop. It goes faster while the log is quiet or trims outrun it. `--rate` sets a fixed limit.
+- If [erasures](../docs/lifetime.md#erasing-a-tag) never let up, they wait for up to 5 s while the backup ends. A backup that needs longer fails, unless `--pause-erasures SECONDS` allows it.

@@ -123,3 +123,9 @@ An object is now encoded in one pass, and its filter takes only the tags' cheap 
 - An object changes only when a sweep redacts it, under `If-Match`. An erasure of a later life is swept only from objects of its own history.
 - What the newest whole point from before `keep` doesn't need is deleted. Age is the cluster's served time, so neither a wrong clock nor an outage deletes anything.
 - A *life* is one unbroken backup. A restore, a log that has gone back, a lost object or missed erasures begin the next, with a full copy. A cluster that finds the life of a later restore stops.
+
+- **Credentials** come from AWS's usual places, such as an instance's role. On a host, you can put `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY` into `/etc/default/metalog`, with mode 600. They must allow listing, getting, putting and deleting, also of versions if the bucket keeps those.
+  `AWS_REGION`, `AWS_ENDPOINT_URL` and `AWS_CA_BUNDLE` count too. The store must obey `If-None-Match` and `If-Match`, and the backup refuses one that doesn't. It has been tested with SeaweedFS and static keys, and not with AWS itself.
+- **The bucket** holds about one replica and what was appended within `keep`, in up to twice that time. Metalog doesn't encrypt it. Give it no rule that expires current objects, and no object lock. Each storage loop puts about one object a second, and none while the log is idle.
+- **If the bucket is down,** `status` names the cause, and [an alert](../docs/monitoring.md#alerts) follows. Nothing expires meanwhile. The backup then catches up, but has no points from that time. If it finds an object lost or damaged, it copies the cluster anew.
+- **Erasures** apply to every point, so `erase --wait` also waits until the bucket lists the erasure. A daily sweep then takes the bytes out, and `backup.sweep` sets another interval. After a restore to an early point, the later points of the old history keep the bytes until they expire, and are refused.

@@ -92,3 +92,20 @@ A cancelled asyncio worker could be told from a clerk by looking inside asyncio'
 `random-sagas-keep-the-books --stops` adds `stop_steps` and faulty code to the drawn sagas. With the seeds 11, 13 and 14, 1,800 of them kept their books through 159 killed processes, 672 doubled calls and 3 restores, and 166 were given up.
 Its first runs reported three sagas whose cleanup step wasn't made. Their code had failed at once, so that step was their first, and they were cancelled before it. That is the rule, and the check now allows it.
 After the rule for functions that have gone on, one saga waited for `stop_steps`, as it should, and the script now sends that. But its `show` named the `Cancelled` in its group of errors, and not the bug beside it, which is mended. 800 more sagas then kept their books.
+
+## The rules in detail, as of 0.6.0
+
+In each of these cases, two ordinary programs make the same calls and leave the same history, and they need opposite answers. So only your code can say which it is.
+
+- when: what happens: why: do this
+- A handler is at a plain wait when a [cancel](../docs/cancelling.md) comes.: The wait raises `Cancelled`, and **a refund after it isn't made.**: A wait for a return looks like the wait for customs after a fallback carrier.: Refund with `undo=`, or give the wait `cancellable=False`.
+- A Python undo reads a dict, a list or an object that changes after its step.: If the step's loop has overwritten a part of it that the undo reads or passes on, the run fails before any undo. After any other change, such as an addition, the undo sees the newest value.: A request that is filled again looks like an order with a running total, and a growing request like a table of receipts.: Bind a copy, or just the values that the undo needs.
+- Plain steps are still to come at a cancel, as behind a limiter.: They are made.: A queued charge looks like a refund.: Give them `undo=` or `cancellable=True`.
+- Plain waits queue at a limiter in TypeScript.: Those that begin after the cancel keep waiting, and so do their refunds. `show` names the wait.: Such a wait looks like a handler's.: Give them `cancellable: true`, or cancel with `stop_steps`.
+- A loop makes plain steps, or races them against sleeps.: A cancel reaches it only after 10 sleeps or 100 steps, and never if it has no wait or makes frequent checkpoints.: An endless loop looks like a batch that refunds at its end.: Make its steps cancellable, or cancel with `stop_steps`.
+- A race's loser or a background poller makes plain steps.: The result waits for them, and `show` names the step.: They look like a compensation that is under way.: Make them cancellable, or cancel with `stop_steps`.
+- An asyncio worker is cancelled in a plain step.: It goes on to its next operation, and may take an item from a queue on the way.: It looks like a clerk that takes a refund from there.: Give that step `droppable=True`.
+- A step follows the last wait for a signal.: A signal that comes during it is accepted, and listed as untaken.: It looks like a loop that will wait again.: Call [`context.close_signals()`](../docs/workflows.md#signals) before those waits.
+- Both paths of a [patch](../docs/workflows.md#changing-the-code) begin with the same steps and waits, and a release without the call serves beside one with it.: `patched` is false for a workflow that the newer release has begun.: Its history looks like one from before the patch.: Keep the call for one more release, and ignore its answer.
+- A deploy changes the steps of a patch's old path, and the new path has the steps that a workflow has recorded.: `patched` is true, unless that workflow has run since the call was added.: It looks like a workflow that began while the change was deployed without the call.: Change an old path only under a patch of its own.
+- A deploy cuts off steps that then have one attempt left.: Those attempts run one at a time, except on AWS Lambda.: A deploy looks like a step that kills its process, which would cost its neighbours their last attempts.: Give steps at least three `attempts`.

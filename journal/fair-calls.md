@@ -77,3 +77,6 @@ in which the three successors shared four busy cores with everything else.
 
 A function's `concurrency` is a pool of *places*, which the dispatchers divide by demand through *bids* in their heartbeats in the log.
 A dispatcher with many bids states only those that have changed since its last heartbeat, which it names. One that has missed that asks for all of them, and takes no further place until then.
+
+A step that keeps crashing or blocking its process also ends the runs beside it. The cluster then calls those workflows one at a time, so that the others get through, and doubles that number while the calls end well.
+A deploy looks like such a crash. If a step's last attempt follows one that was cut off, it is made alone, so give steps at least three `attempts` if many run at once. On AWS Lambda it needn't wait, unless calls share a process there too, as on Managed Instances.

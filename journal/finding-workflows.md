@@ -57,3 +57,10 @@ To list workflows, an engine loads its own copy of the tables. Dispatchers also 
 A table that cluster version 1 saved lacks self-run workflows and is marked as incomplete, so lists then go through the held tags.
 The self-run workflows of SDKs before 0.5.0 have no note. So after the tables' last row, a list goes through the held tags in the order of their hashes, about 16,000 for each page.
 All of these give only candidates, and each row is read from the workflow's own tag with the caller's token.
+
+By default a list has all unfinished workflows that the token may read. You can ask for the state `running`, `waiting`, `retrying`, `halted`, `completed`, `failed` or `cancelled`, or for `ended`, which is the last three together.
+Ended workflows come newest first, and stay until their result is trimmed.
+
+A workflow is idle since it last started, got a signal or a cancel, or began a wait. Failed calls and retries don't count as activity. Labels can't change, and children don't inherit them.
+A workflow that you run yourself is listed as `running`, and is idle since its last record. It is left out if it has `hold=False`. To find those of old SDKs, a list's last pages go through the held tags, and may be empty. That takes some seconds for each million, so in a large cluster ask for a label, or for a state other than `running`.
+An engine's first list loads a table of all unfinished workflows, which [takes memory](../docs/configuration.md#functions).

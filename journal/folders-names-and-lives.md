@@ -67,3 +67,9 @@ any thread, while another holds the stale number.
 Comparing lives only on the feed wasn't enough. An engine that reaches the restored replicas, and no sequencer, would read their claims against its
 old cuts. So appends and fetches carry four bytes of the life. Engines halt and don't start again by themselves: the same signs come from sequencers
 that lost their disks, where following them would give released clients a shorter log.
+
+## The rules in detail, as of 0.6.0
+
+- halted: another process runs under this node's name, or has taken it: Make sure that only one machine starts this node. The later process halts, unless the earlier one runs at another address than the cluster has for that name. `status --check` fails for ten minutes after a process was refused.
+
+A new process may take a name as soon as the old one or its host is gone. If the old one is only frozen, that takes ten seconds, and it halts when it wakes, unless the new one is at another address than the cluster has for that name. A cluster with only one sequencer can detect a second process under that name only when it starts.

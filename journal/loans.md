@@ -60,3 +60,14 @@ A burst that fills a limit stops its loans for ten seconds.
 ## Checks
 `RandomLoans` keeps a limit a third full, and floods it whenever it freezes, restarts or stops a dispatcher. Its third kind adds gateways, dropped steps, forced ends and erasures. No step was over the limit in 180 seeds of each kind (simulated).
 Four planted faults were each found by it or by the stories: ignoring a lost dispatcher's entry, not holding the tag, freeing a loan that wasn't repaid, and leaving out the five seconds.
+
+## The rules in detail, as of 0.6.0
+
+Each `NAME/KEY` has the limit `NAME` to itself, unless you set one for just that key. Of several prefixes, the longest counts. An engine has calls open for about 10,000 keys at most, and further keys wait.
+
+A workflow waits for its turn without a process, which costs up to two more calls of its function. A busy limit that is far from full mostly costs none, since it lends places to calls beforehand. Keys and rates below 20 a second lend none. Each retry of the step waits too. A step whose limit isn't set, or has been removed, waits until it is set, so a misspelt name lets nothing through. `show` gives the name, and the engine logs a warning. A workflow that you run yourself isn't limited.
+
+A step that the workflow has dropped, or whose workflow was ended by force, keeps its place until its function ends. The workflow doesn't wait for that. Python cancels a dropped step's coroutine, and the place stays taken while work that it awaited from `asyncio.to_thread` or `run_in_executor` goes on.
+
+A limit isn't a [lock](../docs/state.md#locks): a call no longer counts once it has outlasted the function's timeout. Until then it counts, whatever a gateway answers, and also if an engine stops or dies. So if a function's process is killed during a limited step, that place waits for the timeout, and its workflow may too. Lent places also stay taken for about that long after a crash, but they are at most half of a limit. A lower limit takes five seconds to bind them. Keep your functions' clocks within a few seconds of the engines': one that is ahead uses no lent places, and a new process whose clock lags could use one that has expired. If an engine crashes just after workflows under a limit's prefix have been erased or trimmed, nothing shows their calls, so its limits give no places for up to one timeout.
+A rate can have bursts of a tenth of a second's worth, or of one call, for each engine.

@@ -53,3 +53,9 @@ The held files then had 1.6 GB, because each tag's hold is stored too. So that p
 The plan only puts passes off, and nothing but free space waits for one. Erasures purge the log and the held files as before. A replica follows a peer that has freed more, and a damaged held file or a full disk ends the wait. A restart forgets the goal, and finds it again from the samples.
 A list of held tags, and so the quotas' census, reads each tag's name. That now takes a random read of the log for more of them, where the held file had them in order. Listing a million tags took 55 s and read 3.5 GB while they were in the log, and 20 s after their pass (measured once, on busy cores). A census comes after each trim, so with quotas and millions of held tags it never rests. [That has been mended](ten-million-tags.md#lists-and-the-census).
 `status` counts as held only what passes have copied. A third of the random runs let every pass wait.
+
+## The rules in detail, as of 0.6.0
+
+While tags are held, a trim frees its space up to 30 s later, and another 100 s later for each million held tags on a storage loop. That wait ends sooner if the log takes a sixteenth of the free room meanwhile. A busy loop takes longer, unless its disk is half full. If over 32 MiB of a loop's trimmed log is still held, that part stays until most of it is released, half of the log is garbage, or the log is larger than the disk's free room. Released copies leave the disk once they are half of their file, or sooner if the disk is nearly full.
+
+Once held records take half of a storage loop's space, holding another tag fails with `disk_full`. Tags that are already held can still grow, and the cluster still holds the small tags that rate limits and queues' consumers need. Release tags and trim, or add storage.

@@ -19,3 +19,9 @@ A segment that has been read remembers for which erasures, so a restart skips it
 ## The scrub
 Its rate is now the log's size over `storage.scrub_period`, if that is more than the fixed rate. That alone keeps no period: at 72 MB/s behind a log that grows by 35, a round takes twice as long (computed).
 So a round ends where the log ended when it began.
+
+## The rules in detail, as of 0.6.0
+
+A purge rewrites the held records and those files of the log that have the data, and reads under 1% of the log to find them. It finds and zeroes erased [tag pages](../docs/protocol/pages.md) in the same way. If another program has filled the disk, it waits for room for one segment. It reads in full the files that a restore wrote. For 450 GB of those at 1 GB/s, expect 30 minutes when idle and two hours when busy (extrapolated).
+
+One purge serves all the erasures that are waiting. So to erase many tags, wait only for the last. The metric `metalog_storage_unpurged_erasures` shows how many are left.

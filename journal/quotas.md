@@ -22,3 +22,16 @@ A tenant without a quota costs one test of a pointer for each request, and two m
 - Bytes that are reported only after their trim start a walk of their own. Without that, a full tenant stayed refused by an empty log, where no trim could follow. If the log has grown meanwhile, they count until the next trim.
 - A shard that is down counts with [all that it may hold](bugs/lifetime.md#dead-shard-keeps-a-trim-from-freeing-quota).
 - A workflow whose steps need more than the reserve waits for an operator, since even its cancellation is an append.
+
+## The rules in detail, as of 0.6.0
+
+- A full tenant can still read, release tags and repeat earlier appends. Its workflows and other held tags may go on until it is a quarter over its limit.
+- That reserve is for finishing work, such as takes, steps and cancels. New jobs get none of it, and signals only half.
+- A tenant can overshoot by what it appends through other engines in half a second.
+- An engine's crash hides its unanswered appends from the count, and up to 64 KiB of answered ones for each loop. Past that, an answer waits for its count, which takes a few milliseconds.
+- While a shard is down, it may be holding any record from before that. So trims give those bytes back only on its return, unless they were known to be held elsewhere.
+
+In a cluster with tokens, a storage loop keeps its last room from the tenant that fills it. That is 1/32 of its room. On a small disk it is up to 64 MiB, and at most an eighth.
+A tenant gets `disk_full` once its part of that room is larger than what is still free, until some has been freed. The loop [counts as full](../docs/monitoring.md#full-disks) then, or once half of that room is used, but it still takes the other tenants' records.
+
+That only gives you time to trim. Each further tenant that grows takes a quarter to a half of what is left, and so does the same one after the node restarts.

@@ -42,3 +42,7 @@ A primary judges `if_last` before the append's cut, and a forgetting between the
 3. The leader orders the forgetting, and the conditions that were held back get their conflicts.
 
 With a window of zero, the trim waits for its forgetting, so that readers see both at once. A new leader announces a forgetting again.
+
+Remembering every trimmed tag takes a little disk for each, and twice that for a workflow, for ever. `trim --before N --forget`, or the setting `retention.forget_age`, makes the tags whose records were all below `N` look as if they had never been used.
+The trim is immediate, but the forgetting comes `retention.ids` later, and `--wait` waits for it. After 4,096 forgettings within the span of the kept log, each further one also waits until the log has grown by 1/4,096.
+A tag that was released after the trim had passed its records is forgotten only by a higher `N`. `--wait` names such tags, and a forgetting through an SDK or HTTP doesn't.

@@ -120,3 +120,5 @@ Each place in the line has a ticket, which its engine remembers. So a waiter get
 The lock is promised to the first waiter for a second. After three such promises have lapsed in a row, the line is emptied for a second, and only the waiters that are alive return to it.
 
 [Late attempts](../docs/protocol/late-calls.md) have a page of their own.
+
+A deleted queue delivers only the jobs that were put after it was last used. The end of a lease before the release counts as a use, and one at just that moment may undo the release. Release its `$items` too, to delete all its jobs. If a disk is full, the release gives up the earlier jobs at once, so that a later use no longer saves them.

@@ -54,3 +54,15 @@ On four cores of a busy machine, a workflow of three steps took 30 ms from its s
 | late attempts | A move leaves a workflow alone whose version has changed since the call's `upto`. |
 | limits | They go by the ID's prefix, so they hold across versions. A search waits for the longest timeout among them. |
 | removal | A count can miss a workflow that a run is just handing to that version. It then waits, and the list shows the version as removed. |
+
+## The rules in detail, as of 0.6.0
+
+The SDKs have `register(..., version=, share=)`, `set_share`, `functions`, `move`, `move_all` and `unregister(..., version=, force=)`. `show` and lists give a workflow's `version`, and lists can filter by it.
+
+- A new version gets all new workflows, unless you give it a share. Registering it again keeps its share. A share is drawn from the workflow's ID, so a child may get another version than its parent.
+- A function that was registered without a version counts as the version `none`, and keeps the workflows that it has begun.
+- A move calls the workflow in the new version, once a run that is under way has ended. If its history doesn't fit, it stops with `HistoryMismatch` before any effect, and is `retrying`. Move those back with `--state retrying`. Only the names of steps and waits are compared, and not what they do or undo.
+- If an engine fails during a move with a filter, the answer may omit workflows that it has moved.
+- After a [checkpoint](../docs/workflows.md#long-lives), a workflow goes on with the version that a new one would get, which must understand the state. A restart's copy keeps its version.
+- A version that has unfinished workflows is removed only by force. They then wait until you move them or register it again.
+- Each version has its own `concurrency`. Limits hold across them.

@@ -94,3 +94,11 @@ Erasures and locks' fences outlast a restore. The sequencers' folders have both 
 
 Erasures only add up, and those that a deposed leader never committed had an unknown outcome, so the union of all lists is safe. Erased data comes back only if no sequencer's host knew of the erasure, nor the hosts of the first f+1 storage nodes to start.
 A release that knows no such file would ignore it. So the folder's label has the third cluster version until the file is gone.
+
+- **Workflows** go on from their restored histories. Start a lost one again with the same ID and `key`, so that its steps have the same keys. Check by hand those that were cancelled or failed after the backup, since their undos are forgotten. One that was unfinished at the backup [ends as failed if it is cancelled](../docs/cancelling.md#after-a-restore), since it may have made steps that it can't undo.
+- **Erasures** that came after the backup stay in force. A continuous backup and every node's folder list them, and the restored cluster serves only once it has those that the backup and its hosts' old folders know of. So a record that was replaced and erased since the backup is gone along with its replacement. The command tells you if it may have missed some, as for a single backup on new hosts, or after more than about 16,000 erasures. Then erase those tags again.
+  Erasures that followed the restore of an older backup can't be applied to a newer one from before that restore, so the command refuses it. If you need that backup, restore it into empty folders, with `--despite-erasures` for a point, and erase every tag again that was erased since either backup, before any client connects.
+- **Locks' fences** go on above the lost ones. On new hosts they go by the clock, so add `--fences-above` [if a clock may have been ahead](../docs/limits.md#restores).
+- **No function is called** until you run `metalog functions resume`, whether it is registered or in the file. So you can first cancel the workflows that must not go on, and a restored copy doesn't call production. Registering doesn't end that, though a new prefix that no paused function covers is served at once.
+- **An engine or a relay** that kept running halts. Start it again.
+- **A host that was left out** never serves together with the restored ones, and `status` says so. Restore it with `--join` and the ID that `status` shows. If that backup is gone, move its folders aside, and it refills.

@@ -96,3 +96,9 @@ The speed changed within the second and third rows. The published rows are the l
 Restate did best with 2 to 4 partitions (623 to 759, where its default of 24 gave 458), so it gets 4.
 
 A workflow here is seven commits in a row. Giving the last step's value to the code before it is durable would save one, but a twin's could then win. That was not built.
+
+## The rules in detail, as of 0.6.0
+
+Keep each step well below the function's `timeout`, which is 60 s by default. After about half of that time, or of Lambda's own limit or API Gateway's 29 s if those are shorter, a run leaves further steps to the next run.
+If the replay alone outlasts the timeout, the call counts as failed, but the run goes on for as long again where the platform lets it.
+A run costs one read of the history, and two appends for each new step.
