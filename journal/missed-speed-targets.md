@@ -34,3 +34,9 @@ bench/machine/measure.py --up "--cores 24" --bench "--threads 8" \
 - **The window causes the longer tail, and two thirds of the simple run's loss.** Probably the merges of its runs delay the log's syncs on the one disk, but that wasn't traced. The longer turns were a wrong guess.
 - The default stays, since the window keeps a late retry from making a second record. Pacing those merges is the next thing to try.
 - Held runs aren't slower than 0.3.0's once both have run long enough to meet [the disk's fall](why-held-runs-stall.md). Their reads' tail is worse, and their appends' is better. Why a short window slows them is not known.
+
+## The rules in detail, as of 0.6.0
+
+[The floor](../bench/floor/README.md), a program that does only this job's unavoidable work, did 2.4M on such a machine. On machines whose disks write at most 1.5 GB/s it does 1.3M. The runs without holds keep only seconds of the log.
+
+Conditions cost nothing that shows. An append whose tags are on several shards takes about twice as long. Reuse a client where you can: with a connection for each function, a step takes over three times the CPU.
