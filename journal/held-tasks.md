@@ -30,3 +30,8 @@ Only the patch's record names format 6. Naming it in every input would have made
 
 ## Cost
 One small record in a round that puts a cancel off, in an append that is made anyway. A shielded task, or one that nothing awaits, is held too, for as long as its starter's plain steps take.
+
+## The rules in detail, as of 0.6.0
+
+While a cancelled asyncio task finishes its plain steps, the tasks that it has started are kept from waits and from cancellable or droppable steps, so they take no signal. Those that the cancel doesn't reach then go on.
+A task at one of asyncio's locks, events or queues gets its cancel once no other task is in a plain step, since that might free it for a refund. A worker whose queue has been joined waits for at most 100 such steps.

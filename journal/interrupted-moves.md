@@ -29,3 +29,10 @@ Another 4,000 from 110000000 on, each with an early form of the phase, all passe
 ## A move that ends beside unnoticed damage
 Seed 1395 failed at e70bb45a. A shard had four replicas at the end of a rebuild. The simulator destroyed the same entries on three, and the leader removed the fourth before they had noticed. So the last copy went.
 That is beyond f, but other ways of giving up a copy guarded against it, and [now a removal does too](bugs/operations.md#move-removes-the-last-sound-copy).
+
+## The rules in detail, as of 0.6.0
+
+Then the faults end. In some runs all replicas now lose segments for good, or mislay other files, or a full one refills. The cluster must recover, and the whole log is read back.
+
+Every eleventh seed also interrupts moves. It loses, wipes, drains or adds storage nodes, and then kills all of them, or fills their disks, at a drawn step of the copy or of a boot.
+Each ordered entry keeps f+1 sound copies on nodes that are up. So every shard must take appends again, even while the lost nodes stay away and the copies never end.

@@ -137,3 +137,13 @@ Its three seeds caught each of seven planted bugs: a link or a record that marks
 - A page begins after a record of over 64 KiB, so a workflow with one replays from the log.
 - Two copies of pages make seven times the payload for each replica, where the aim is five.
 - The kernel takes about a fifth of a loop's time to submit reads. Most heads cross a block, and the buffers aren't registered.
+
+## The rules in detail, as of 0.6.0
+
+The primary makes a page from the answer to a fetch that had to read the disk. A held tag also gets one before its records leave `storage.recent`, so a workflow that ends sooner costs nothing.
+An append whose page is on the disk starts to load it, and never waits for that. If the disk is too busy, the page stays behind, and is *filled* from the log by its next fetch, or once the disk is idle. A fetch drops one that lacks over twice what it has.
+
+A changed page is written after half a second, or when `storage.live` is full. It keeps its newest 512 KiB, and begins after any record of over 64 KiB. It is dropped if it gains 256 records without giving an answer, as a queue's does.
+
+[Files](../docs/formats/files.md#tag-pages) are written once. When they have nearly three times the live pages' size, the *cleaner* rewrites the pages that are still in the oldest ones, and deletes those. While fetches use the disk, it rewrites at most one page for each four that are written anyway. It drops the idle pages of tags that aren't held.
+Pages shrink as the disk fills, and are gone before the log counts as full.

@@ -66,3 +66,10 @@ A boot that keeps unpurged files has since got a story. So has a successor that 
 A gateway that lacks an answer in memory passes the fetch to the primary, and the answer back, in the frames that carry appends. The engine marks the fetches that may be passed on: a first try, and one that waits in the primary's line.
 Any other is answered from the follower's own disk, so a dead or damaged primary costs one retry. A table of passed fetches in the follower would have needed no new field, but under load it forgets the very fetches that are repeated.
 With garbled messages, about one seed in a thousand failed the comparison of a page with the log. Both seeds that I traced pass without garbled entries, which leave replicas with different logs. So that mode now compares nothing in runs with pages.
+
+## The rules in detail, as of 0.6.0
+
+One follower, the *successor*, copies the primary's files and the table's changes several times a second. It takes a change only once it has settled as far as the primary had, and then applies what it has settled since. It refuses bytes that were read before an erasure that it knows of.
+If the successor is silent for 15 s, another follower gets a copy, and so does a new replica during a move. The sequencers prefer a replica with pages as the primary, and engines ask the successor if the primary is slow. A [gateway](../docs/protocol/relays.md#gateways) passes its cold fetches to the primary.
+
+A restored cluster begins without pages.

@@ -33,3 +33,7 @@ Held files needed no change. A copy that stays only for its ID already has 63 bi
 
 So the upgrade reads nothing, and old data leaves the disk later by the time for which IDs count. A replica that is rebuilt meanwhile copies those records, and gets whole hashes.
 The new widths use values that version 1 left free, so one decoder reads both versions.
+
+## The rules in detail, as of 0.6.0
+
+A request ID is compared in full while its record is kept. Afterwards the hash stands for it, so a new ID is taken for one of its tag's N trimmed IDs with a chance of N in 2⁶⁴.

@@ -77,3 +77,7 @@ A body that a framework has parsed is written out again. That is safe, since the
 ## The property test
 It now has checkpoints, patches, attempts, changed code, trims, repeated signals, and erased children, senders and receivers. Within 12 seeds it caught each of seven planted bugs: no check of the code, a patch that ignores branches,
 a checkpoint without its repeats or without what was taken, a child's cancel passed on, signals in the order of their beginning, and an erased child ignored. It missed the last until children were made to live longer.
+
+## The rules in detail, as of 0.6.0
+
+If a workflow returns right after a wait with `timeout=0` has timed out, its result is appended only if no such signal has come since. Otherwise the run takes the timeout back and replays, up to 100 times. So such a workflow needs no `close_signals`.
