@@ -94,3 +94,13 @@ metalog bench merge part0 part1 part2 --json
 Give all processes the same seed, times and workload options. Process 0 does the trimming. Every 5 ms a process sends the
 shipments that finished a step, with their expected state, to one of the processes, which it takes in shuffled order. It skips one that is
 down or has too many shipments.
+
+## The rules in detail, as of 0.6.0
+
+By default the load is a closed loop, in which each of `--functions` starts a step as soon as its last has ended. With `--rate` it is an open loop: steps arrive as a Poisson process, and
+latency counts from the scheduled arrival. An arrival that finds `--max-functions` functions busy is *shed*. Operations are retried, so a fault shows as latency. With `--burst-rate` or `--until-signal`, they fail after `--timeout`, as a program's do. Failing as `overloaded` or `unavailable` is then a result, and any other error still fails the run.
+
+Every read of a shipment must return exactly its acknowledged records, and every read must come from a snapshot no older than any earlier answer. Every repeated append must be a duplicate, and every stale condition must
+conflict. `--history FILE` also records the operations, so that `metalog check FILE.*` can test all threads and processes against each other.
+
+With `--overlap`, a step sends the same calls together, and its append always has a condition. A read must then show the new record exactly if its snapshot reaches that record's number. The report calls these *overlapped steps*.

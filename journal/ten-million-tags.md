@@ -65,3 +65,15 @@ A third of the pass is the search for further tags' IDs under released tags. Ski
 ## The rules in detail, as of 0.6.0
 
 The index has only the tags' keys, so a list reads each name from the log or the held file. A replica remembers how the names begin that a list with a prefix, or the quotas' census, has read. Later ones then skip the other tags, and the census reads no name twice.
+
+`bench/deep/many_held.py` gave one storage loop ten million held tags, each with one small record. These are single runs of this release, on four cores of a busy machine.
+
+- : seconds: 
+- a restart after a kill: 5: The node then takes 68 bytes of memory for each tag.
+- a trim that passes them all: 87: It reads their 1.4 GB of log once, sorts 3.4 GB, and writes 3.1 GB.
+- a later trim: 31: Both first wait for 15 s.
+- a list of all, from the log; from held files: 283; 98: 
+- a repeated list of a rare prefix: 5 to 10: 
+- a backup: 76: 
+
+With five million on three replicas, a wiped node refilled in 14 s. Ten million waiting workflows with IDs of 45 bytes take 883 MiB in two engines (`bench/machine/backlog.py takeover --workflows 10000000`).

@@ -44,3 +44,18 @@ most turned out to be in a header's comment in other words. The layouts of segme
 Tables whose cells were whole paragraphs became lists or prose. They had invited a further clause for each new case, and hid which case was the common one.
 
 Running the pages found that the first example of the HTTP page read the wrong column of `metalog status`, and that the help of `workflows cancel` still gave the old rule for steps.
+
+## Details that left the pages for 0.6.0
+These held at that release, and fit no other entry. A user hardly meets them, or is told by the message that comes with them.
+
+- **Steps.** A step's default retries follow after 0.1 s, 0.2 s and 0.4 s, and a `backoff` is shortened by up to a quarter at random. When a step fails its run, the calls of other steps may first finish, within the function's timeout. If an inner step's `RetryAfter` outlasts that timeout, the outer one is given up, and called again after the pause. An undo waits for three timeouts if its step's call is still running in its own process.
+- **Races and timers.** If several operations have finished before the code looks, the winner is arbitrary, but the same in every run. If most sequencers' clocks were ahead and have been put right, a timer may take that much longer.
+- **Signals.** One whose data isn't an event and a value gets the event `(unreadable)`. After `cancel --force`, `untaken` includes a signal that a run had got but not yet acted on. A run that the cluster has called may append for a second after its workflow's erasure, and one that its owner runs for longer.
+- **Bulk calls.** `retry_all` leaves out self-run workflows. The console's dialogs reach only the workflows that they have counted, if those still match.
+- **Reducers.** One that crashes its process may be running in another caller's. In Python, its thread has that caller's context variables, and not its thread-local ones.
+- **Queues.** A malformed job, or an ID that comes twice, refuses a whole `put_many`, and a quota counts one of new jobs as one call. A dead letter's `put` is a `duplicate` until the letter is taken.
+- **Erasing.** An early `--upto` is refused if a trim has deleted one of the tag's later records, or has passed more than 16,384 that a hold keeps. It may be refused soon after the trim point, if the later records are in batches and have further tags.
+- **Members.** Adding a storage node waits up to a minute for any other that has gone silent, but not for one whose process has ended. A replacement may fill the new node past 90%. In a busy cluster, `status --check` gives a restarted storage node five seconds to warm up. While the sequencers' files differ in `pinned_shards`, shards stay pinned as they were.
+- **Settings.** A later change of `shards` or `f` isn't applied, and fails `status --check`. Five or more hosts get 5 sequencers, unless that would give one domain a majority that 3 don't. A changed `ca_file` counts within two minutes. `retention.ids` and `retention.chosen_ids` may be 0, which remembers none. Each sweep of a bucket reads the start of every object.
+- **Dispatchers.** They append up to 250 small records a second while a limit's keys come and go, and an unfinished workflow takes 45 to 150 bytes of memory beside its ID. A trimmed record's request ID takes up to 40 bytes of disk during its window.
+- **The HTTP API.** Small transactions have a reserve of memory that other tenants' large ones can't fill. `tests/http/test_fuzzed_limits.py` fuzzes every route with values at the limits of size.
