@@ -42,7 +42,7 @@ At a05d20b on 32 cores, in open loops of 5 s, three runs each:
 Appends' tail sets the limit in every shape, and more storage loops make it worse, which points at the one disk that they share. Engines trade CPU for reads' latency, so the rule stays.
 The highest peak, 1.18M, came from 6 + 9 with one shard for each loop, against 1.0M to 1.06M for the rule's shape. Pinning every loop to a core saved 7% of the CPU and 0.7 ms of read p99. It wasn't kept.
 
-On a quiet host 0.2.0 also holds 500,000 for 60 s, at 19 µs against 21. So its published 350,000 was partly its host's doing, and this round's gain within the limits is in latency alone. At the peak it is a fifth.
+On a quiet host 0.2.0 also holds 500,000 for 60 s, at 19 µs against 21. So its published 350,000 was partly its host's doing, and the gain since then within the limits is in latency alone. At the peak it is a fifth.
 
 ## Shards
 A cluster can't add shards, so `config` should found it with ten times what it needs, once 200 cost at most 15% more than the best number.

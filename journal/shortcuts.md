@@ -2,7 +2,7 @@
 
 ## The problem
 A workflow of five empty steps took three to four times the function's CPU of a bare handler that writes the same records. The target was twice the steps for a core, in both SDKs.
-[An earlier round](cost-of-a-workflow.md) had found the profile flat.
+[An earlier attempt](cost-of-a-workflow.md) had found the profile flat.
 
 A step that simply follows another went through all that races, cancels and twins need: nine maps, a heap, and three turns of the replay.
 
