@@ -49,3 +49,16 @@ Released names stayed: the SDKs' `Mark` and its `life`, the metric `storage_kept
 
 Two proposals were not taken. *Marker* stays: with mark and landmark gone it has one sense, and "last trimmed" has no plural for the code that copies them.
 *Date* stays: "trim floor" would have given a second sense to a hold's floor, and calls other than appends need a date too.
+
+## A second round of names
+A later review found five types called `Lane`, three called `Mark`, and two senses each of *fence*, *turn* and *held*. In each case the sense that users see kept the word.
+
+| old | new |
+| --- | --- |
+| fence (of a read) | barrier. A fence is a lock's token. |
+| lane (a peer's frames; its outbox; a scan's shard; strangers' connections; the disk's line; a function's calls) | channel; mailbag; strand; `SlowQueue`; tier; `CallLine`. A lane is a queue's. |
+| `Mark` (of a backup's stream; of a standby; of a transaction; of the log's format; of a page's receiver) | `Goal`; `Waypoint`; `CommitMark`; `ItemKind`; `SlotChange` |
+| `Turn` (of a key; the router's) | `KeyTurn`; `FirstTries`. A turn is a loop's. |
+| held (an asyncio task) | detained |
+
+Released names stayed again: four metrics with `fence` in their names, the place `fenced` in `/trace`, the HTTP API's `turn`, and the stored `$mark/` and `$hold dropped tasks`.

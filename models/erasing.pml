@@ -148,7 +148,7 @@ end:
 #endif
        reply = 0 }
 
-  // A strong read has fenced.
+  // A strong read has passed its barrier.
   :: atomic { called && engine_known == erasures -> assert((cache & erased) == 0) }
   // An old disk has the bytes until it is swept again.
   :: atomic { waited && swept[0] == erasures -> assert(((data[0] | data[1]) & erased) == 0) }

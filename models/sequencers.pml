@@ -1,4 +1,4 @@
-/* Three sequencers: elections, learners and fences, with reboots and one disk that goes back in time.
+/* Three sequencers: elections, learners and barriers, with reboots and one disk that goes back in time.
  * models/check runs it, and again with each rule left out (-DWITHOUT_...), which must then fail.
  *
  * A request and its effect are one step, taken at any time or never. A reply is a note at the asker, which
@@ -210,8 +210,8 @@ inline lose_disk(i) {
   od
 }
 
-inline answer_fence(i) {
-#ifdef WITHOUT_LEARNER_FENCE_RULE
+inline answer_barrier(i) {
+#ifdef WITHOUT_LEARNER_BARRIER_RULE
   reply_term[i] = node[i].term;
 #else
   reply_term[i] = (node[i].voter -> node[i].term : reply_term[i]);
@@ -263,8 +263,8 @@ inline steps_of(i, a, b) {
                 node[i].voter = node[i].voter || (HAS(names[k], i) && k % ENTRIES < chosen_last)
               }; skip }
 #endif
-#ifdef FENCES
-  :: d_step { MAY_ANSWER -> answer_fence(i) }
+#ifdef BARRIERS
+  :: d_step { MAY_ANSWER -> answer_barrier(i) }
 #endif
   fi
 }
@@ -276,9 +276,9 @@ end:
   :: steps_of(0, 1, 2)
   :: steps_of(1, 0, 2)
   :: steps_of(2, 0, 1)
-#ifdef FENCES
+#ifdef BARRIERS
   :: d_step { !reading && chosen_last > 0 -> reading = true; needed = chosen_last }
-  /* A fence covers all that was committed before its read began. */
+  /* A barrier covers all that was committed before its read began. */
   :: d_step { reading && claim_term > 0 && AGREES(0) + AGREES(1) + AGREES(2) >= 2 -> assert(claim_commit >= needed) }
 #endif
   od

@@ -1,4 +1,4 @@
-/* Three sequencers, and a second process that runs under the name of the last: elections, admissions and fences.
+/* Three sequencers, and a second process that runs under the name of the last: elections, admissions and barriers.
  * models/check runs it, and again with each rule left out (-DWITHOUT_...), which must then fail.
  *
  * Messages are as in sequencers.pml, and one that is sent to the shared name reaches either process. Nobody
@@ -169,13 +169,13 @@ inline commit_to(i, index) {
   chosen_last = (count > chosen_last -> count : chosen_last)
 }
 
-/* Terms only rise, so of all the fences that a read could get, the oldest is the one whose replies come at once. */
+/* Terms only rise, so of all the barriers that a read could get, the oldest is the one whose replies come at once. */
 #define AGREES(i, j) (node[j].voter && node[j].term <= node[i].term)
 #define AGREEING(i) (AGREES(i, 0) | AGREES(i, 1) << 1 | AGREES(i, 2) << 2 | AGREES(i, 3) << 3)
-#ifdef WITHOUT_NAMED_FENCE_REPLIES
-#define FENCES(i) (NAMES(AGREEING(i)) >= 2)
+#ifdef WITHOUT_NAMED_BARRIER_REPLIES
+#define BARRIERS(i) (NAMES(AGREEING(i)) >= 2)
 #else
-#define FENCES(i) (NAMES_WITH(AGREEING(i), ADMITTED(i)) >= 2)
+#define BARRIERS(i) (NAMES_WITH(AGREEING(i), ADMITTED(i)) >= 2)
 #endif
 
 #define HAS_ROOM(i) (node[i].last < ENTRIES)
@@ -203,7 +203,7 @@ inline steps_of(i, a, b, c) {
               append(i, FIRST_TWIN + SECOND_TWIN - NAMED(i)) }
   :: d_step { MAY_COMMIT(i, node[i].last) -> commit_to(i, node[i].last) }
   :: d_step { node[i].last > 1 && MAY_COMMIT(i, node[i].last - 1) -> commit_to(i, node[i].last - 1) }
-  :: d_step { node[i].role == leader && node[i].commit > 0 && FENCES(i) -> assert(node[i].commit >= chosen_last) }
+  :: d_step { node[i].role == leader && node[i].commit > 0 && BARRIERS(i) -> assert(node[i].commit >= chosen_last) }
   fi
 }
 

@@ -36,7 +36,7 @@ class Engine {
       hear_sequencers();
       bool any = false;
       for (size_t client = 0; client < clients_.size(); ++client) any |= take_requests(client);
-      if (any) begin_fence();
+      if (any) begin_barrier();
       for (Route& route : routes_) {
         send(route, route.fetches, kFetches, route.fetching);
         send(route, route.appends, kAppends, route.appending);
@@ -91,22 +91,23 @@ class Engine {
   }
 
   // A round asks the leader and one follower, and serves every request that came before it.
-  void begin_fence() {
+  void begin_barrier() {
     ++round_;
-    if (!opt.fences) fence_of_[(answered_[0] = answered_[1] = round_) % fence_of_.size()] = cuts_.last();
-    for (int i = 0; i < 2 && opt.fences; ++i) {
-      sequencers_[i].out.put(Frame{sizeof(Frame), kFence, 0, 0, round_});
+    if (!opt.barriers)
+      barrier_of_[(answered_[0] = answered_[1] = round_) % barrier_of_.size()] = cuts_.last();
+    for (int i = 0; i < 2 && opt.barriers; ++i) {
+      sequencers_[i].out.put(Frame{sizeof(Frame), kBarrier, 0, 0, round_});
       sequencers_[i].flush();
     }
   }
-  bool fenced(const Batch& batch) const { return batch.round <= std::min(answered_[0], answered_[1]); }
+  bool has_barrier(const Batch& batch) const { return batch.round <= std::min(answered_[0], answered_[1]); }
   void hear_sequencers() {
     for (int i = 0; i < 2; ++i) {
       Link& link = sequencers_[i];
       for (link.receive(); Frame* frame = link.peek<Frame>(); link.in.drop(frame->size)) {
         if (frame->kind == kCut) cuts_.add(frame->items<Cut>()[0]);
-        if (frame->kind == kFence) answered_[i] = frame->mark;
-        if (frame->kind == kFence && i == 0) fence_of_[frame->mark % fence_of_.size()] = frame->length;
+        if (frame->kind == kBarrier) answered_[i] = frame->mark;
+        if (frame->kind == kBarrier && i == 0) barrier_of_[frame->mark % barrier_of_.size()] = frame->length;
       }
     }
   }
@@ -123,7 +124,7 @@ class Engine {
       for (size_t i = 0; i < names; ++i)
         bits |= body[i];  // ASCII is UTF-8. Anything else would need a closer look.
       require(bits < 128 && request->size < kMiB, "a request breaks a limit");
-      // Another engine was ahead of this one. A product would take a fence, and refuse what is still beyond
+      // Another engine was ahead of this one. A product would take a barrier, and refuse what is still beyond
       // the tail.
       if (request->kind == kAppendIf && request->seq > cuts_.newest().tail) break;
       const Key key = Key::of({body, request->tag_size});
@@ -150,8 +151,8 @@ class Engine {
     Route& route = routes_[stream];
     for (route.link.receive(); Frame* frame = route.link.peek<Frame>(); route.link.in.drop(frame->size)) {
       if (frame->kind == kPages) {
-        // Pages wait for their fence where they lie, in the socket's buffer.
-        if (!fenced(*route.fetching[0]) || frame->mark > cuts_.last()) break;
+        // Pages wait for their barrier where they lie, in the socket's buffer.
+        if (!has_barrier(*route.fetching[0]) || frame->mark > cuts_.last()) break;
         pass_pages(stream, *frame, *route.fetching[0]);
         finish(route.fetching);
       } else {
@@ -161,10 +162,10 @@ class Engine {
         route.judged.back()->length = frame->length;
       }
     }
-    // Once all that the primary had is ordered, and a fence has passed, duplicates and conflicts stand too.
+    // Once all that the primary had is ordered, and a barrier has passed, duplicates and conflicts stand too.
     for (; !route.judged.empty(); finish(route.judged)) {
       const Batch& batch = *route.judged[0];
-      if (batch.length > cuts_.newest().length[stream] || !fenced(batch)) break;
+      if (batch.length > cuts_.newest().length[stream] || !has_barrier(batch)) break;
       const u64 cut = cuts_.within(stream, std::max(batch.length, 1U) - 1) + 1,
                 base = cuts_.base(cut, stream);
       for (size_t i = 0; i < batch.callers.size(); ++i) {
@@ -178,26 +179,26 @@ class Engine {
     }
   }
 
-  // The fence shows that this primary still was one after the reads began. So what any cut had ordered by
+  // The barrier shows that this primary still was one after the reads began. So what any cut had ordered by
   // then lies within the length that it names, and the newest cut within that length is a snapshot that is
-  // fresh enough. A page is exact there, unless its tag has unordered records. Then it holds at the fence if
-  // those were still unordered.
+  // fresh enough. A page is exact there, unless its tag has unordered records. Then it holds at the barrier
+  // if those were still unordered.
   void pass_pages(int stream, Frame& frame, Batch& batch) {
     Route& route = routes_[stream];
     const u64 snapshot = cuts_[cuts_.within(stream, frame.length)].tail;
-    const Cut& fence = cuts_[std::max<u64>(fence_of_[batch.round % fence_of_.size()], frame.mark)];
+    const Cut& barrier = cuts_[std::max<u64>(barrier_of_[batch.round % barrier_of_.size()], frame.mark)];
     std::unique_ptr<Batch> again;
     char* at = reinterpret_cast<char*>(&frame + 1);
     for (size_t i = 0; i < batch.callers.size(); ++i) {
       Reply& page = *reinterpret_cast<Reply*>(at);
       at += page.size;
-      if (page.unordered != 0 && page.unordered <= fence.length[stream]) {
-        open(again, batch.round).needs_tail = fence.tail;
+      if (page.unordered != 0 && page.unordered <= barrier.length[stream]) {
+        open(again, batch.round).needs_tail = barrier.tail;
         again->callers.push_back(batch.callers[i]);
         again->items.put(batch.items.at<Fetch>(i * sizeof(Fetch)));
         continue;
       }
-      page.seq = page.unordered != 0 ? fence.tail : snapshot;
+      page.seq = page.unordered != 0 ? barrier.tail : snapshot;
       page.call = batch.callers[i].call;
       clients_[batch.callers[i].client].out.append(&page, page.size);
     }
@@ -211,7 +212,7 @@ class Engine {
   std::vector<std::unique_ptr<Batch>> spare_;
   Cuts cuts_;
   u64 round_ = 0, answered_[2] = {};
-  std::vector<u32> fence_of_ = std::vector<u32>(65536);  // By round.
+  std::vector<u32> barrier_of_ = std::vector<u32>(65536);  // By round.
 };
 
 }  // namespace yardstick

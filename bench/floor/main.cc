@@ -43,7 +43,7 @@ void parse_options(int count, char** words) {
                                                 {"--huge-pages", &opt.huge_pages},
                                                 {"--followers-index", &opt.followers_index},
                                                 {"--runs", &opt.runs},
-                                                {"--fences", &opt.fences},
+                                                {"--barriers", &opt.barriers},
                                                 {"--disk", &opt.disk},
                                                 {"--write-kib", &opt.write_kib}};
   for (int i = 1; i < count; i += 2) {

@@ -53,7 +53,7 @@ struct Reply {  // To a client. Items follow. A primary writes a page in this fo
 };
 
 // Between nodes. Each frame of fetches or appends gets one frame back, with the answers in the same order.
-enum FrameKind : u32 { kFetches, kPages, kAppends, kVerdicts, kReport, kCut, kFence };
+enum FrameKind : u32 { kFetches, kPages, kAppends, kVerdicts, kReport, kCut, kBarrier };
 struct Frame {
   template <class T>
   std::span<T> items() {
@@ -62,9 +62,9 @@ struct Frame {
   u32 size;
   FrameKind kind;
   u32 count = 0;
-  u32 length = 0;  // In an answer: the stream's last record. In a fence: the leader's last committed cut.
+  u32 length = 0;  // In an answer: the stream's last record. In a barrier: the leader's last committed cut.
   u64 mark =
-      0;  // To a primary: the tail that it must know first. From it: its last cut. In a fence: the round.
+      0;  // To a primary: the tail that it must know first. From it: its last cut. In a barrier: the round.
 };
 struct Fetch {
   Key key;

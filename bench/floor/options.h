@@ -18,7 +18,7 @@ struct Options {
   long followers_index = 0;  // Followers decode and index every record too.
   // Bounds only, since less than this breaks a promise. A `disk` of 1 never flushes, and one of 0 never
   // writes.
-  long runs = 1, fences = 1, disk = 2;
+  long runs = 1, barriers = 1, disk = 2;
 };
 inline Options opt;
 

@@ -1,4 +1,4 @@
-// A sequencer: it makes cuts and answers fences.
+// A sequencer: it makes cuts and answers barriers.
 #pragma once
 
 #include <algorithm>
@@ -9,7 +9,7 @@
 
 namespace yardstick {
 
-// Sequencer 0 leads. Its loop never waits for a disk, so fences don't either.
+// Sequencer 0 leads. Its loop never waits for a disk, so barriers don't either.
 inline void run_sequencer(int self) {
   const int metalog = stream_count(), record_logs = kReplicas * opt.logs;
   Stream stream(metalog, self, 2 * kMaxLag);
@@ -64,7 +64,7 @@ inline void run_sequencer(int self) {
     for (Link& link : primaries) link.flush();
     for (Link& link : engines) {
       for (link.receive(); Frame* frame = link.peek<Frame>(); link.in.drop(frame->size)) {
-        link.out.put(Frame{sizeof(Frame), kFence, 0, committed, frame->mark});
+        link.out.put(Frame{sizeof(Frame), kBarrier, 0, committed, frame->mark});
       }
       link.flush();
     }

@@ -21,7 +21,7 @@ Passings = dict[int, dict[str, list[Moment]]]
 
 WAYS = {
     "a read": ["fetch sent", "relay out", "replica", "relay back", "fetched", "read done"],
-    "a read's fence": ["fetch sent", "fenced"],
+    "a read's barrier": ["fetch sent", "fenced"],
     "an append's acceptance": ["append sent", "relay out", "door", "primary", "relay back", "accepted"],
     "an append": ["sent", "written", "copied", "synced", "cut", "committed", "at relay", "done"],
 }

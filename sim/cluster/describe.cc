@@ -123,7 +123,8 @@ std::string describe_message(const World& world, const Message& message) {
       printer.print_as_one_of<Subscribe, CatchUp, Update, SnapshotPiece, HintsUp, HintsDown>(message) ||
       printer.print_as_one_of<Probe, ProbeReply, Presence, NotLeading, Disconnected, AskSeen, Seen>(
           message) ||
-      printer.print_as_one_of<FenceRequest, FenceReply, RelayLoad, Report, AdminRequest, AdminReply>(message);
+      printer.print_as_one_of<BarrierRequest, BarrierReply, RelayLoad, Report, AdminRequest, AdminReply>(
+          message);
   return known ? printer.result() : text("type ", int{message.type}, ", ", message.body.size(), " bytes");
 }
 

@@ -121,7 +121,7 @@ TEST_F(Standby, OnlyOneOfTwoIsPromoted) {
   EXPECT_EQ(rival.machines.front().report.promotion, nullptr);
 }
 
-TEST_F(Standby, ReadThatWaitsForItsFenceGetsNoStaleAnswer) {
+TEST_F(Standby, ReadThatWaitsForItsBarrierGetsNoStaleAnswer) {
   Host& engine = *cluster.hosts(Role::kEngine).front();
   ASSERT_TRUE(client().read("orders").ok());
   engine.pause();

@@ -11,14 +11,14 @@ namespace {
 
 using wire::Authority;
 
-// Publishes what it is told to, and only collects fence requests.
+// Publishes what it is told to, and only collects barrier requests.
 struct Sequencer {
   Sequencer(sim::World& world, const Member& member)
       : host(world.add_host(member.name, member.address())),
         publisher(host.env(), state, {.recent_bytes = 2 * kKiB, .piece_bytes = 64}) {
     host.on_poll = [this] { return publisher.poll(); };
     host.on_receive = [this](Address from, const Message& message) {
-      if (const auto request = message.as<wire::FenceRequest>()) asked = *request;
+      if (const auto request = message.as<wire::BarrierRequest>()) asked = *request;
       publisher.receive(from, message);
     };
   }
@@ -31,7 +31,7 @@ struct Sequencer {
   sim::Host& host;
   State state;
   Publisher publisher;
-  wire::FenceRequest asked;
+  wire::BarrierRequest asked;
 };
 
 class FeedTest : public testing::Test, Feed::Listener {
@@ -64,16 +64,16 @@ class FeedTest : public testing::Test, Feed::Listener {
     for (Sequencer& sequencer : sequencers) sequencer.commit(entry);
   }
   void cut() { commit(entry::Cut{.advances = {{0, 1, 1, 0}}}); }
-  FenceTicket begin_round() {
-    const FenceTicket ticket = feed->request_fence();
+  BarrierTicket begin_round() {
+    const BarrierTicket ticket = feed->request_barrier();
     world.run_for(1ms);
     return ticket;
   }
-  void reply(size_t from, Authority authority, uint64_t term, std::optional<wire::FenceRequest> to = {}) {
+  void reply(size_t from, Authority authority, uint64_t term, std::optional<wire::BarrierRequest> to = {}) {
     Sequencer& sequencer = sequencers[from];
-    const wire::FenceRequest request = to.value_or(sequencer.asked);
-    sequencer.host.send(node.address(), wire::FenceReply{request.boot, request.round, authority, Term(term),
-                                                         boots[from], sequencer.state.index(), boots});
+    const wire::BarrierRequest request = to.value_or(sequencer.asked);
+    sequencer.host.send(node.address(), wire::BarrierReply{request.boot, request.round, authority, Term(term),
+                                                           boots[from], sequencer.state.index(), boots});
     world.run_for(500us);
   }
   size_t drop_updates() {
@@ -137,7 +137,7 @@ TEST_F(FeedTest, AnotherFoundingHaltsTheNode) {
   EXPECT_TRUE(node.halt_reason());
 }
 
-TEST_F(FeedTest, AFenceBelowWhatWasAppliedHaltsTheNode) {
+TEST_F(FeedTest, ABarrierBelowWhatWasAppliedHaltsTheNode) {
   sequencers[0].commit(entry::TermStart{});
   world.run_for(1ms);
   begin_round();
@@ -146,60 +146,60 @@ TEST_F(FeedTest, AFenceBelowWhatWasAppliedHaltsTheNode) {
   EXPECT_TRUE(node.halt_reason());
 }
 
-TEST_F(FeedTest, AFenceNeedsTheLeader) {
-  const FenceTicket ticket = begin_round();
+TEST_F(FeedTest, ABarrierNeedsTheLeader) {
+  const BarrierTicket ticket = begin_round();
   reply(1, Authority::kVoter, 1);
   reply(2, Authority::kVoter, 1);
-  EXPECT_LT(feed->fenced(), ticket);
+  EXPECT_LT(feed->passed_barrier(), ticket);
   reply(0, Authority::kLeader, 1);
-  EXPECT_GE(feed->fenced(), ticket);
+  EXPECT_GE(feed->passed_barrier(), ticket);
 }
 
 TEST_F(FeedTest, LearnersAndHigherTermsCountForNothing) {
-  const FenceTicket ticket = begin_round();
+  const BarrierTicket ticket = begin_round();
   reply(0, Authority::kLeader, 1);
   reply(0, Authority::kLeader, 1);
   reply(1, Authority::kLearner, 1);
   reply(2, Authority::kVoter, 2);
-  EXPECT_LT(feed->fenced(), ticket);
+  EXPECT_LT(feed->passed_barrier(), ticket);
   reply(1, Authority::kVoter, 1);
-  EXPECT_GE(feed->fenced(), ticket);
+  EXPECT_GE(feed->passed_barrier(), ticket);
 }
 
 TEST_F(FeedTest, RepliesToAnotherBootCountForNothing) {
-  const FenceTicket ticket = begin_round();
+  const BarrierTicket ticket = begin_round();
   reply(0, Authority::kLeader, 1);
-  reply(1, Authority::kVoter, 1, wire::FenceRequest{BootId{1}, ticket.value});
-  EXPECT_LT(feed->fenced(), ticket);
+  reply(1, Authority::kVoter, 1, wire::BarrierRequest{BootId{1}, ticket.value});
+  EXPECT_LT(feed->passed_barrier(), ticket);
 }
 
 TEST_F(FeedTest, AReadNeverJoinsARoundInFlight) {
-  const FenceTicket first = begin_round();
-  const wire::FenceRequest request = sequencers[0].asked;
-  const FenceTicket second = begin_round();
+  const BarrierTicket first = begin_round();
+  const wire::BarrierRequest request = sequencers[0].asked;
+  const BarrierTicket second = begin_round();
   reply(0, Authority::kLeader, 1, request);
   reply(1, Authority::kVoter, 1, request);
-  EXPECT_EQ(feed->fenced(), first);
+  EXPECT_EQ(feed->passed_barrier(), first);
   EXPECT_LT(first, second);
 }
 
-TEST_F(FeedTest, AFenceWaitsForItsEntries) {
+TEST_F(FeedTest, ABarrierWaitsForItsEntries) {
   const size_t filter = drop_updates();
   cut();
-  const FenceTicket ticket = begin_round();
+  const BarrierTicket ticket = begin_round();
   reply(0, Authority::kLeader, 1);
   reply(1, Authority::kVoter, 1);
-  EXPECT_LT(feed->fenced(), ticket);
+  EXPECT_LT(feed->passed_barrier(), ticket);
   world.network().remove_filter(filter);
-  ASSERT_TRUE(world.run_until([&] { return feed->fenced() >= ticket; }));
-  EXPECT_EQ(feed->fenced_tail(), SeqNum(1));
+  ASSERT_TRUE(world.run_until([&] { return feed->passed_barrier() >= ticket; }));
+  EXPECT_EQ(feed->barrier_tail(), SeqNum(1));
 }
 
 TEST_F(FeedTest, OnlyTheQuickestMajorityIsAskedUntilItFails) {
   begin_round();
   reply(0, Authority::kLeader, 1);
   reply(2, Authority::kVoter, 1);
-  const FenceTicket ticket = begin_round();
+  const BarrierTicket ticket = begin_round();
   EXPECT_EQ(sequencers[2].asked.round, ticket.value);
   EXPECT_LT(sequencers[1].asked.round, ticket.value);
   world.run_for(10ms);

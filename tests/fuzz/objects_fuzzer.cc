@@ -25,7 +25,7 @@ std::vector<std::string> seeds() {
 }
 
 void run(Bytes input) {
-  if (const std::optional<Turn> turn = Turn::parse(input)) CHECK(turn->lasts.size() <= kMaxKeys);
+  if (const std::optional<KeyTurn> turn = KeyTurn::parse(input)) CHECK(turn->lasts.size() <= kMaxKeys);
   if (const std::optional<Receipt> receipt = Receipt::parse(input)) CHECK(receipt->text() == input);
   if (!fault_in_value("", input)) CHECK(is_same_value(input, std::string(input) + " "));
 

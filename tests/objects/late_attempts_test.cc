@@ -30,7 +30,7 @@ class LateAttempts : public ObjectStories {
           text(operations.empty() ? "" : ",", R"({"op":1,"answer":0,"id":)", it["id"].spelling(), '}');
     });
     return call(first, &Objects::commit,
-                Commit{{"key"}, 1, Turn::parse(json_in(turn)["turn"].text()).value()},
+                Commit{{"key"}, 1, KeyTurn::parse(json_in(turn)["turn"].text()).value()},
                 R"({"states":[1],"operations":[)" + operations + "]}");
   }
   // All but the tag's last record go, and so do their IDs.

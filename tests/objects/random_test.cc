@@ -118,7 +118,7 @@ class RandomRun {
       Reply<Answer> reply = co_await asking;
       answer = json_in(reply)["answer"].spelling();
       if (reply && reply->status == 202) {
-        const Commit commit{keys, 1, Turn::parse(json_in(reply)["turn"].text()).value()};
+        const Commit commit{keys, 1, KeyTurn::parse(json_in(reply)["turn"].text()).value()};
         const std::string body = commit_for(json_in(reply), answer);
         if (random_.chance(0.05)) co_await pause(cluster_, any_scale(random_, 1ms, 2s));
         ObjectServer& committer = random_.chance(0.1) ? any() : server;

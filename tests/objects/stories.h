@@ -43,7 +43,7 @@ class ObjectStories : public testing::Test {
     };
     for (;;) {
       const Reply<Answer> begun = co_await server.ask(begin);
-      const Commit head{keys, 1, Turn::parse(json_in(begun)["turn"].text()).value()};
+      const Commit head{keys, 1, KeyTurn::parse(json_in(begun)["turn"].text()).value()};
       const ObjectServer::Start commit = [=](Objects& objects, const auto& caller) {
         objects.commit(caller, head, R"({"states":[2,2],"operations":[{"id":"u","op":0,"answer":0}]})");
       };

@@ -44,7 +44,8 @@ TEST_F(ObjectStories, AFrozenProcessHoldsUpAKeyForOneTurnHoweverManyCallsItHas) 
 
 TEST_F(ObjectStories, ACallerWhoseOwnOperationFailedIsNotGivenAnothersRefusal) {
   const auto commit = [&](const Task<Reply<Answer>>& applying, const std::string& body) {
-    const Commit head{{"key"}, 1, Turn::parse(json_in(result_of(cluster, applying))["turn"].text()).value()};
+    const Commit head{
+        {"key"}, 1, KeyTurn::parse(json_in(result_of(cluster, applying))["turn"].text()).value()};
     return result_of(cluster, first.ask([=](Objects& objects, const auto& caller) {
       objects.commit(caller, head, body);
     }));

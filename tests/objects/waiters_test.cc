@@ -51,7 +51,7 @@ TEST_F(Waiters, GetTurnsWithTheirDates) {
               : objects.transact(caller, {{key}, "id", 1});
     });
     const Reply<Answer> turn = result_of(cluster, asking);
-    EXPECT_TRUE(Turn::parse(json_in(turn)["turn"].text()).value().since);
+    EXPECT_TRUE(KeyTurn::parse(json_in(turn)["turn"].text()).value().since);
     EXPECT_EQ(json_in(turn)["since"].count(), 1);
   }
 }

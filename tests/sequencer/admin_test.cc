@@ -128,7 +128,7 @@ TEST(Sequencers, GrowFromOneToThreeAndLoseTheFirst) {
   rig.world.run_for(200ms);
   rig.sequencers[0]->power_loss();
   EXPECT_TRUE(rig.orders_within(200ms));
-  EXPECT_TRUE(rig.gets_fence());
+  EXPECT_TRUE(rig.gets_barrier());
 }
 
 TEST(Sequencers, TheLeaderItselfCanBeReplaced) {

@@ -1,4 +1,4 @@
-// Random faults on the sequencers. The Rig checks commits and fences throughout.
+// Random faults on the sequencers. The Rig checks commits and barriers throughout.
 #include "sequencer/rig.h"
 #include "server/sequencer/raft/messages.h"
 #include "support/seeds.h"
@@ -36,7 +36,7 @@ class Chaos {
     Random& random = rig_.world.random();
     for (int step = 0; step < 60; ++step) {
       disturb(*rig_.sequencers[random.below(rig_.sequencers.size())]);
-      rig_.ask_fence();
+      rig_.ask_barrier();
       rig_.world.run_for(random.between(0ms, random.chance(0.5) ? 5ms : 300ms));
     }
     rig_.world.network().heal();
@@ -54,7 +54,7 @@ class Chaos {
     EXPECT_TRUE(rig_.world.run_until([&] { return rig_.all_vote(); }, 2s));
     // The cuts above may have been inherited ones, and then the leader still awaits its witnesses.
     EXPECT_TRUE(rig_.orders_within(healed + 5s - rig_.world.now()));
-    EXPECT_TRUE(rig_.gets_fence());
+    EXPECT_TRUE(rig_.gets_barrier());
   }
 
  private:
@@ -117,7 +117,7 @@ class Chaos {
 };
 
 // METALOG_SEEDS=FIRST,COUNT runs others.
-TEST(Chaos, NoCommitIsUndoneAndNoFenceIsStale) {
+TEST(Chaos, NoCommitIsUndoneAndNoBarrierIsStale) {
   const Seeds seeds = chosen_seeds({0, 150});
   for (uint64_t seed = seeds.first; seed < seeds.end(); ++seed) {
     Chaos(seed).run();

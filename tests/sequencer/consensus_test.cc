@@ -1,4 +1,4 @@
-// Elections, learners, fences and the sequencers' disks.
+// Elections, learners, barriers and the sequencers' disks.
 #include <gmock/gmock.h>
 
 #include "sequencer/rig.h"
@@ -34,7 +34,7 @@ TEST_P(AnySize, WriteOnlyATickInTenSecondsWhileIdle) {
   rig.world.run_for(10s);
   EXPECT_EQ(rig.state().index(), index + 1);
   EXPECT_EQ(rig.leader().disk().counts().writes, writes + 1);
-  EXPECT_TRUE(rig.gets_fence());
+  EXPECT_TRUE(rig.gets_barrier());
 }
 
 TEST(LostLeader, IsReplacedInTimeWithNoShardFailover) {
@@ -307,7 +307,7 @@ TEST(Rule5Learners, AnElectionByAllNeedsVotesCastAfterEveryBoot) {
   EXPECT_TRUE(rig.world.run_until([&] { return rig.all_vote(); }, 1s));
 }
 
-TEST(Rule6Fences, ADeposedLeaderAndALearnerGiveNone) {
+TEST(Rule6Barriers, ADeposedLeaderAndALearnerGiveNone) {
   Rig rig;
   Host& old = rig.leader();
   Host& helper = *rig.followers()[0];
@@ -323,11 +323,11 @@ TEST(Rule6Fences, ADeposedLeaderAndALearnerGiveNone) {
   restart_with(helper, old_disk);
   rig.world.network().heal();
   old.resume();
-  EXPECT_FALSE(rig.gets_fence());
+  EXPECT_FALSE(rig.gets_barrier());
   EXPECT_TRUE(leads(&old));
 }
 
-TEST(Rule6Fences, ALeaderGivesNoneUntilItHasCommittedInItsTerm) {
+TEST(Rule6Barriers, ALeaderGivesNoneUntilItHasCommittedInItsTerm) {
   Rig rig;
   rig.load();
   rig.world.run_for(50ms);
@@ -339,10 +339,10 @@ TEST(Rule6Fences, ALeaderGivesNoneUntilItHasCommittedInItsTerm) {
         return message.type == raft::AppendEntriesReply::kType ? Treatment::kDrop : Treatment::kDeliver;
       });
   ASSERT_TRUE(rig.world.run_until([&] { return elected; }));
-  EXPECT_FALSE(rig.gets_fence());
+  EXPECT_FALSE(rig.gets_barrier());
   rig.world.network().remove_filter(filter);
   rig.leader();
-  EXPECT_TRUE(rig.gets_fence());
+  EXPECT_TRUE(rig.gets_barrier());
 }
 
 TEST(Rule8HashChain, ASequencerStopsOnMeetingAnotherHistory) {
@@ -369,9 +369,9 @@ TEST(Rule8HashChain, ASequencerStopsOnMeetingAnotherHistory) {
   }));
 }
 
-TEST(Rule8HashChain, AMetalogThatNoStorageNodeHasAcceptedGivesNoFence) {
+TEST(Rule8HashChain, AMetalogThatNoStorageNodeHasAcceptedGivesNoBarrier) {
   Rig rig({.scripted = true});
-  EXPECT_FALSE(rig.gets_fence());
+  EXPECT_FALSE(rig.gets_barrier());
   EXPECT_THAT(rig.leader().health().problem, HasSubstr("no shard has begun"));
 }
 

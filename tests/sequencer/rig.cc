@@ -30,7 +30,7 @@ Rig::Rig(RigOptions options)
   probe->on_poll = [this] { return metalog_->poll(); };
   probe->on_receive = [this](Address from, const Message& message) {
     metalog_->receive(from, message);
-    if (const auto reply = message.as<wire::FenceReply>()) on_fence_reply(*reply);
+    if (const auto reply = message.as<wire::BarrierReply>()) on_barrier_reply(*reply);
     if (const auto reply = message.as<wire::AdminReply>()) {
       answers_[reply->token] = {reply->error, reply->seq, std::string(reply->result)};
     }
@@ -144,32 +144,32 @@ bool Rig::orders_within(Duration limit) {
   return world.run_until(all_advanced, limit - kSettle);
 }
 
-void Rig::ask_fence() {
+void Rig::ask_barrier() {
   rounds_[++token_].at_least = highest_commit();
   for (const Host* sequencer : sequencers)
-    probe->send(sequencer->address(), wire::FenceRequest{probe->env().boot, token_});
+    probe->send(sequencer->address(), wire::BarrierRequest{probe->env().boot, token_});
 }
 
-bool Rig::gets_fence() {
-  ask_fence();
+bool Rig::gets_barrier() {
+  ask_barrier();
   return world.run_until([&] { return !rounds_.contains(token_); }, 20ms);
 }
 
-void Rig::on_fence_reply(const wire::FenceReply& reply) {
+void Rig::on_barrier_reply(const wire::BarrierReply& reply) {
   const auto round = rounds_.find(reply.round);
   if (round == rounds_.end()) return;
   auto& replies = round->second.replies;
   replies[reply.voter] = reply;
   for (const auto& item : replies) {
-    const wire::FenceReply& leading = item.second;
+    const wire::BarrierReply& leading = item.second;
     const size_t agree = std::ranges::count_if(leading.sequencers, [&](BootId sequencer) {
       const auto other = replies.find(sequencer);
       return other != replies.end() && other->second.authority != wire::Authority::kLearner &&
              other->second.term <= leading.term;
     });
     if (leading.authority != wire::Authority::kLeader || 2 * agree <= leading.sequencers.size()) continue;
-    EXPECT_GE(leading.commit, round->second.at_least) << "a stale fence";
-    ++fences;
+    EXPECT_GE(leading.commit, round->second.at_least) << "a stale barrier";
+    ++barriers;
     rounds_.erase(round);
     return;
   }

@@ -1,5 +1,5 @@
 // Real sequencers in the simulator, with fake storage loops and a probe that stands in for an engine. All
-// along it checks that no two sequencers commit different entries, and that no fence is stale.
+// along it checks that no two sequencers commit different entries, and that no barrier is stale.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -68,8 +68,8 @@ class Rig {
   // Whether every shard gets new records ordered within the limit.
   bool orders_within(Duration limit);
   // One round to all the sequencers.
-  void ask_fence();
-  bool gets_fence();
+  void ask_barrier();
+  bool gets_barrier();
   Answer command(const wire::Command& command);
   wire::ClusterStatus status();
   wire::NodeStatus status_of(const std::string& name);
@@ -82,17 +82,17 @@ class Rig {
   Host* probe = nullptr;
   bool expect_halts = false;  // The test breaks the promises' conditions.
   bool expect_displaced = false;
-  uint64_t fences = 0;
+  uint64_t barriers = 0;
 
  private:
   struct Round {
     MetaIndex at_least;
-    std::map<BootId, wire::FenceReply> replies;
+    std::map<BootId, wire::BarrierReply> replies;
   };
 
   void note_commit(MetaIndex index, uint64_t hash);
   void watch(const Message& message);
-  void on_fence_reply(const wire::FenceReply& reply);
+  void on_barrier_reply(const wire::BarrierReply& reply);
 
   SequencerOptions options_;
   std::map<Address, StoreKnobs> knobs_;

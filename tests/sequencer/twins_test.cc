@@ -53,7 +53,7 @@ TEST(Twins, TheDisplacedOneHaltsWhenItWakes) {
   }
 }
 
-TEST(Twins, TheDisplacedOneMakesNoMajorityAndNoFence) {
+TEST(Twins, TheDisplacedOneMakesNoMajorityAndNoBarrier) {
   for (const bool with_leader : {false, true}) {
     Rig rig;
     rig.load();
@@ -63,7 +63,7 @@ TEST(Twins, TheDisplacedOneMakesNoMajorityAndNoFence) {
     ASSERT_TRUE(rig.world.run_until([&] { return votes(&twins.second); }, 2s));
     twins.island.insert(&ally);
     for (int i = 0; i < 100; ++i) {
-      rig.ask_fence();
+      rig.ask_barrier();
       rig.world.run_for(10ms);
     }
     EXPECT_FALSE(leads(&ally));
@@ -86,7 +86,7 @@ TEST(Twins, NeverForkTheMetalogUnderRandomPartitions) {
         if (random.chance(0.4)) twins.island.insert(host);
         if (random.chance(0.1)) restart(*host);
       }
-      rig.ask_fence();
+      rig.ask_barrier();
       rig.world.run_for(random.between(1ms, 400ms));
     }
     twins.island.clear();

@@ -57,12 +57,12 @@ TEST(AHungDisk, CountsTowardNoLeadersMajority) {
   EXPECT_TRUE(rig.orders_within(8s));
 }
 
-TEST(HungDisks, OnAllSequencersStopNoFences) {
+TEST(HungDisks, OnAllSequencersStopNoBarriers) {
   Rig rig;
   rig.load(20ms);
   for (Host* sequencer : rig.sequencers) hang_disk(*sequencer);
   rig.world.run_for(5s);
-  EXPECT_TRUE(rig.gets_fence());
+  EXPECT_TRUE(rig.gets_barrier());
 }
 
 TEST(SafeToStop, IsNoLeaderWhoseFollowersCannotReachEachOther) {

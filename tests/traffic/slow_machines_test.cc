@@ -66,9 +66,9 @@ class FarEngine : public testing::Test {
   Host& far = *cluster.hosts(Role::kEngine)[0];
 };
 
-TEST_F(FarEngine, AsksOnlyAMajorityForEachFenceAndOnlyOnce) {
+TEST_F(FarEngine, AsksOnlyAMajorityForEachBarrierAndOnlyOnce) {
   for (int i = 0; i < 10; ++i) EXPECT_TRUE(cluster.engine(0).latest("tag").ok());
-  EXPECT_LE(sent[wire::FenceRequest::kType], 2 * 10 + 1);
+  EXPECT_LE(sent[wire::BarrierRequest::kType], 2 * 10 + 1);
 }
 
 TEST_F(FarEngine, AsksOnlyOnceForAnEntryThatItHasMissed) {

@@ -28,8 +28,8 @@ enum class Kind : uint8_t {
   kReport,
   kPropose,
   kAccept,
-  kFence,
-  kFenced,
+  kBarrier,
+  kPastBarrier,
   kOrdered
 };
 
@@ -37,7 +37,7 @@ struct Item {
   Kind kind{};
   uint8_t shard = 0;
   uint16_t relay = 0;
-  uint32_t id = 0;      // Of a function, a fence round or a cut.
+  uint32_t id = 0;      // Of a function, a barrier round or a cut.
   uint32_t length = 0;  // Of a shard's log.
 };
 static_assert(sizeof(Item) == 12);

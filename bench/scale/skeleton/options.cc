@@ -18,13 +18,13 @@ std::optional<Options> Options::parse(std::span<char* const> words) {
       {"gateways", &options.gateways},
       {"reporters", &options.reporters},
       {"tick", &options.tick},
-      {"fence_tick", &options.fence_tick},
+      {"barrier_tick", &options.barrier_tick},
       {"peer_tick", &options.peer_tick},
       {"report_tick", &options.report_tick},
       {"cut_tick", &options.cut_tick},
       {"sync", &options.sync},
       {"think", &options.think},
-      {"fences", &options.fences},
+      {"barriers", &options.barriers},
       {"answer_bytes", &options.answer_bytes},
       {"reno", &options.reno}};
   for (const std::string_view word : words) {

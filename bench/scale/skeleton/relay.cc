@@ -91,7 +91,7 @@ class Relay {
       for (; !claims.empty() && claims.begin()->first <= item.length; claims.erase(claims.begin())) {
         on_answer(claims.begin()->second);
       }
-    } else if (item.kind == Kind::kFenced) {
+    } else if (item.kind == Kind::kPastBarrier) {
       count_vote(from, item.id);
     }
   }
@@ -128,9 +128,9 @@ class Relay {
     }
     --function.reads_left;
     function.began = time;
-    const bool needs_fence = !function.appends() && options_.fences;
-    function.awaited = needs_fence ? 2 : 1;
-    if (needs_fence) rounds_.back().readers.push_back(id);
+    const bool needs_barrier = !function.appends() && options_.barriers;
+    function.awaited = needs_barrier ? 2 : 1;
+    if (needs_barrier) rounds_.back().readers.push_back(id);
 
     const int first_member = draw_below(options_.storage / kGroupSize) * kGroupSize;
     const int shard =
@@ -146,15 +146,15 @@ class Relay {
     }
   }
 
-  // The leader is asked even without fences, since its answer brings the cut.
+  // The leader is asked even without barriers, since its answer brings the cut.
   void begin_round() {
-    const Item fence{.kind = Kind::kFence, .id = static_cast<uint32_t>(rounds_.size() - 1)};
-    network_.put(kLeader, fence);
-    for (int i = 0; i < options_.sequencers / 2 && options_.fences; ++i) {
-      network_.put(kLeader + 1 + (network_.self() + i) % (options_.sequencers - 1), fence);
+    const Item barrier{.kind = Kind::kBarrier, .id = static_cast<uint32_t>(rounds_.size() - 1)};
+    network_.put(kLeader, barrier);
+    for (int i = 0; i < options_.sequencers / 2 && options_.barriers; ++i) {
+      network_.put(kLeader + 1 + (network_.self() + i) % (options_.sequencers - 1), barrier);
     }
     rounds_.emplace_back();
-    next_round_at_ = now() + options_.fence_tick;
+    next_round_at_ = now() + options_.barrier_tick;
   }
 
   const Options& options_;

@@ -1,4 +1,4 @@
-// The leader proposes a cut of what is reported, and its answer to a fence brings the newest committed one.
+// The leader proposes a cut of what is reported, and its answer to a barrier brings the newest committed one.
 #include <algorithm>
 #include <deque>
 
@@ -38,8 +38,8 @@ class Sequencer {
       syncs_.push_back({now() + options_.sync, {.kind = Kind::kAccept, .id = item.id}});
     } else if (item.kind == Kind::kAccept) {
       count_vote(item.id);
-    } else if (item.kind == Kind::kFence) {
-      answer_fence(from, item.id);
+    } else if (item.kind == Kind::kBarrier) {
+      answer_barrier(from, item.id);
     }
   }
 
@@ -58,12 +58,12 @@ class Sequencer {
     ordered_ = cuts_[cut].lengths;
   }
 
-  void answer_fence(int relay, uint32_t round) {
+  void answer_barrier(int relay, uint32_t round) {
     for (int shard = 0; shard < options_.storage && network_.self() == kLeader; ++shard) {
       network_.put(relay,
                    {.kind = Kind::kOrdered, .shard = static_cast<uint8_t>(shard), .length = ordered_[shard]});
     }
-    network_.put(relay, {.kind = Kind::kFenced, .id = round});
+    network_.put(relay, {.kind = Kind::kPastBarrier, .id = round});
   }
 
   const Options& options_;

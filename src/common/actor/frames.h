@@ -54,7 +54,7 @@ class Frames {
   Time ready_at(Address peer) const;
   // What is sent to this peer in this turn leaves at its end. It is for the few messages that every append
   // waits for.
-  void hurry(Address peer) { lane_to(peer).ready_at = {}; }
+  void hurry(Address peer) { channel_to(peer).ready_at = {}; }
   // With the queues on the way. Zero if it isn't known.
   Duration round_trip(Address peer) const;
   // After this long, an answer that the peer gives at once is overdue. So is a message that it sends at fixed
@@ -81,7 +81,7 @@ class Frames {
  private:
   static constexpr size_t kRoles = static_cast<size_t>(Role::kClient);
 
-  struct Lane {
+  struct Channel {
     Address peer{};
     Buffer gathered;
     Time ready_at;
@@ -102,23 +102,23 @@ class Frames {
     uint64_t frames = 0;
   };
 
-  Lane& lane_to(Address peer);
-  void add_messages(Lane& lane, uint32_t count);
-  void measure(Lane& lane, Duration sample, Time now);
+  Channel& channel_to(Address peer);
+  void add_messages(Channel& channel, uint32_t count);
+  void measure(Channel& channel, Duration sample, Time now);
   void on_trailer(Address from, const Message& message, Time now);
-  void list(Lane& lane);
-  bool owes_answer(const Lane& lane) const;
-  bool is_due(const Lane& lane, size_t size_bytes, Time now) const;
-  Duration own_gap(const Lane& lane) const;
-  void send(Lane& lane, Buffer& frame, Time now, const Write& write);
+  void list(Channel& channel);
+  bool owes_answer(const Channel& channel) const;
+  bool is_due(const Channel& channel, size_t size_bytes, Time now) const;
+  Duration own_gap(const Channel& channel) const;
+  void send(Channel& channel, Buffer& frame, Time now, const Write& write);
   void fade(Time now);
   Totals& totals_of(Address peer) { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
   const Totals& totals_of(Address peer) const { return totals_[static_cast<size_t>(role_of(peer)) % kRoles]; }
 
   const Address self_;
   const Tuning& tuning_;
-  boost::unordered_flat_map<Address, std::unique_ptr<Lane>> lanes_;
-  std::vector<Lane*> waiting_;
+  boost::unordered_flat_map<Address, std::unique_ptr<Channel>> channels_;
+  std::vector<Channel*> waiting_;
   std::array<Totals, kRoles> totals_{};
   Time fade_at_;
   Address relay_{};                       // The last that an engine wrote to.

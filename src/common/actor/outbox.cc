@@ -2,36 +2,36 @@
 
 namespace metalog {
 
-Outbox::Lane& Outbox::find(Address to) {
+Outbox::Mailbag& Outbox::find(Address to) {
   const auto [found, fresh] = used_.try_emplace(to);
   if (fresh) {
-    if (lanes_.size() < used_.size()) lanes_.emplace_back();
-    found->second = &lanes_[used_.size() - 1];
+    if (mailbags_.size() < used_.size()) mailbags_.emplace_back();
+    found->second = &mailbags_[used_.size() - 1];
     found->second->to = to;
   }
   return *found->second;
 }
 
-void Outbox::close_bundles(Lane& lane) {
-  for (uint8_t kind = 0; lane.bundles && kind < kBundleTypes; ++kind) {
-    BundleWriter& bundle = (*lane.bundles)[kind];
+void Outbox::close_bundles(Mailbag& mailbag) {
+  for (uint8_t kind = 0; mailbag.bundles && kind < kBundleTypes; ++kind) {
+    BundleWriter& bundle = (*mailbag.bundles)[kind];
     if (bundle.empty()) continue;
-    append_message(lane.stream, Message{static_cast<uint8_t>(kFirstBundleType + kind), bundle.body()});
+    append_message(mailbag.stream, Message{static_cast<uint8_t>(kFirstBundleType + kind), bundle.body()});
     bundle.clear();
   }
 }
 
-void Outbox::recycle(Lane& lane) {
+void Outbox::recycle(Mailbag& mailbag) {
   constexpr size_t kKeptBytes = kMiB;
-  Buffer& stream = lane.stream;
-  kept_bytes_ -= lane.kept_bytes;
+  Buffer& stream = mailbag.stream;
+  kept_bytes_ -= mailbag.kept_bytes;
   // A buffer that one burst made large is freed at its first small use.
   const bool too_roomy = stream.capacity() > kKeptBytes && stream.size() < stream.capacity() / 64;
   if (too_roomy || kept_bytes_ + stream.capacity() > limits.kept_bytes) stream = Buffer();
   stream.clear();
-  lane.uses = 0;
-  lane.kept_bytes = stream.capacity();
-  kept_bytes_ += lane.kept_bytes;
+  mailbag.uses = 0;
+  mailbag.kept_bytes = stream.capacity();
+  kept_bytes_ += mailbag.kept_bytes;
 }
 
 }  // namespace metalog

@@ -14,7 +14,7 @@ class Outbox {
  public:
   // What messages may take after their turn. An engine sets these by its memory.
   struct Limits {
-    // The room in all lanes. An engine has one for each client of its busiest turn, and each may once have
+    // The room in all mailbags. An engine has one for each client of its busiest turn, and each may once have
     // carried a large page.
     size_t kept_bytes = 64 * kMiB;
     // Answers that clients have yet to take, with their unfinished requests. Past it, the driver closes those
@@ -30,15 +30,15 @@ class Outbox {
   // Small items join the turn's bundle of their kind, which may leave after later messages of other kinds.
   template <Bundled T>
   void send(Address to, const T& item) {
-    Lane& lane = use(to);
+    Mailbag& mailbag = use(to);
     if (bundle::most_bytes(item) > kLargestBundledBytes) {
-      close_bundles(lane);
-      return append_message(lane.stream, item);
+      close_bundles(mailbag);
+      return append_message(mailbag.stream, item);
     }
-    if (!lane.bundles) lane.bundles = std::make_unique<Bundles>();
-    BundleWriter& bundle = (*lane.bundles)[T::kType - kFirstBundleType];
+    if (!mailbag.bundles) mailbag.bundles = std::make_unique<Bundles>();
+    BundleWriter& bundle = (*mailbag.bundles)[T::kType - kFirstBundleType];
     bundle.add(item);
-    if (bundle.full()) close_bundles(lane);
+    if (bundle.full()) close_bundles(mailbag);
   }
 
   // For building messages in place. The reference holds until the turn ends.
@@ -49,10 +49,10 @@ class Outbox {
   template <class Deliver>
   void drain(Deliver deliver) {
     for (size_t i = 0; i < used_.size(); ++i) {
-      Lane& lane = lanes_[i];
-      close_bundles(lane);
-      if (!lane.stream.empty()) deliver(lane.to, lane.stream, lane.uses);
-      recycle(lane);
+      Mailbag& mailbag = mailbags_[i];
+      close_bundles(mailbag);
+      if (!mailbag.stream.empty()) deliver(mailbag.to, mailbag.stream, mailbag.uses);
+      recycle(mailbag);
     }
     used_.clear();
   }
@@ -68,7 +68,7 @@ class Outbox {
 
   using Bundles = std::array<BundleWriter, kBundleTypes>;
 
-  struct Lane {
+  struct Mailbag {
     Address to{};
     Buffer stream;
     std::unique_ptr<Bundles> bundles;
@@ -76,21 +76,21 @@ class Outbox {
     uint32_t uses = 0;  // In this turn.
   };
 
-  Lane& use(Address to) {
+  Mailbag& use(Address to) {
     // An actor often sends to a few in turn, so a guess saves most searches.
-    Lane*& guess = guesses_[static_cast<uint64_t>(to) * kSpread >> (64 - kGuessBits)];
+    Mailbag*& guess = guesses_[static_cast<uint64_t>(to) * kSpread >> (64 - kGuessBits)];
     if (guess == nullptr || guess->to != to || guess->uses == 0) guess = &find(to);
     ++guess->uses;
     return *guess;
   }
-  Lane& find(Address to);
-  static void close_bundles(Lane& lane);
-  void recycle(Lane& lane);
+  Mailbag& find(Address to);
+  static void close_bundles(Mailbag& mailbag);
+  void recycle(Mailbag& mailbag);
 
-  std::deque<Lane> lanes_;
-  boost::unordered_flat_map<Address, Lane*> used_;
-  std::array<Lane*, 1 << kGuessBits> guesses_{};
-  size_t kept_bytes_ = 0;  // The room in all lanes, between turns.
+  std::deque<Mailbag> mailbags_;
+  boost::unordered_flat_map<Address, Mailbag*> used_;
+  std::array<Mailbag*, 1 << kGuessBits> guesses_{};
+  size_t kept_bytes_ = 0;  // The room in all mailbags, between turns.
 };
 
 }  // namespace metalog

@@ -21,7 +21,7 @@ struct Tuning {
   // Frames in flight on one connection, and on all of a loop's connections to one role.
   uint32_t frames_per_peer = 4;
   uint32_t frames_per_role = 36;
-  // The same for reports. The leader's frames are the scarcest, and fences need them more.
+  // The same for reports. The leader's frames are the scarcest, and barriers need them more.
   uint32_t frames_of_reports = 24;
   // The time from one turn to the next grows with the messages of the last 2 ms, up to a limit.
   Duration period_for_each_message = 1us;

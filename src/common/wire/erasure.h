@@ -69,7 +69,7 @@ struct TellBoundary {
   std::optional<TagKey> erased;    // Or if an earlier erasure of this tag has done all that the call asks.
 };
 
-// From an engine that gets no fence to every storage loop, from the second cluster version on.
+// From an engine that gets no barrier to every storage loop, from the second cluster version on.
 struct AskErasureCount {
   static constexpr uint8_t kType = 46;
   BootId boot{};

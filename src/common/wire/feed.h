@@ -1,4 +1,4 @@
-// How committed metalog entries, hints and fences reach engines, storage loops and relays.
+// How committed metalog entries, hints and barriers reach engines, storage loops and relays.
 #pragma once
 
 #include "common/wire/address.h"
@@ -70,7 +70,7 @@ struct HintsDown {
 };
 
 // Every sequencer answers at once, whatever its role. A relay answers after a round of its own.
-struct FenceRequest {
+struct BarrierRequest {
   static constexpr uint8_t kType = 70;
   BootId boot{};
   uint64_t round = 0;
@@ -78,19 +78,19 @@ struct FenceRequest {
 };
 
 // To the leader, which asks the other sequencers itself, and answers as a relay does.
-struct WholeFenceRequest {
+struct WholeBarrierRequest {
   static constexpr uint8_t kType = 73;
-  FenceRequest request;
+  BarrierRequest request;
 };
 
 enum class Authority : uint8_t {
   kLearner,  // Counts toward no majority.
   kVoter,    // A leader too, until it has committed an entry of its own term.
   kLeader,
-  kWhole,  // `commit` is a whole fence: the sender has seen to the majority.
+  kWhole,  // `commit` is a whole barrier: the sender has seen to the majority.
 };
 
-struct FenceReply {
+struct BarrierReply {
   static constexpr uint8_t kType = 71;
   BootId boot{};  // The request's two fields.
   uint64_t round = 0;
@@ -104,7 +104,8 @@ struct FenceReply {
   Timestamp asked;              // The request's.
 };
 
-inline FenceReply whole_fence(const FenceRequest& request, MetaIndex commit, IncarnationId incarnation) {
+inline BarrierReply whole_barrier(const BarrierRequest& request, MetaIndex commit,
+                                  IncarnationId incarnation) {
   return {.boot = request.boot,
           .round = request.round,
           .authority = Authority::kWhole,

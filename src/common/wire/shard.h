@@ -118,8 +118,8 @@ struct ShardAppendReply {
   SeqNum forgotten_before;
 };
 
-// As a fetch's `min_through`, only toward a relay: it takes a fence, and puts that here.
-inline constexpr SeqNum kThroughNextFence = SeqNum::max();
+// As a fetch's `min_through`, only toward a relay: it takes a barrier, and puts that here.
+inline constexpr SeqNum kThroughNextBarrier = SeqNum::max();
 
 struct ShardScan {
   Share share;

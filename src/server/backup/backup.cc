@@ -20,13 +20,14 @@ class Backup final : public Actor, private Feed::Listener {
         options_(std::move(options)),
         feed_(env, {options_.seeds}, *this),
         folder_(env.disk(), env.random.next()) {
-    // The fence follows the takeover, so the cut is no older than that of any backup which has finished here.
+    // The barrier follows the takeover, so the cut is no older than that of any backup which has finished
+    // here.
     if (const Status taken = folder_.take_over(); !taken) {
       const int error = taken.failure().error_number;
       error == EBADMSG || error == EPROTO ? refuse_folder(taken.failure().message)
                                           : shared_.fail(taken.failure());
     }
-    ticket_ = feed_.request_fence();
+    ticket_ = feed_.request_barrier();
   }
 
   void receive(Address from, const Message& message) override {
@@ -55,16 +56,16 @@ class Backup final : public Actor, private Feed::Listener {
     kJoining,         // It learns which history the cluster has.
     kMakingRoom,      // It deletes what earlier backups have left in vain.
     kCopyingMarkers,  // The shards that have theirs follow the log meanwhile, so that no trim overtakes them.
-    kFencing,
+    kAwaitsBarrier,
     kCopyingToCut,
-    kFencingAgain,  // It learns of every erasure by which a replica may have redacted what it gave.
+    kAwaitsSecondBarrier,  // It learns of every erasure by which a replica may have redacted what it gave.
     kFinishing,
     kEnded,
   };
 
-  // What the shards had when this fence was asked for.
+  // What the shards had when this barrier was asked for.
   struct Unfinished {
-    FenceTicket ticket;
+    BarrierTicket ticket;
     std::vector<ShardManifest> shards;
   };
 
@@ -78,13 +79,13 @@ class Backup final : public Actor, private Feed::Listener {
   }
 
   Time step() {
-    if (stage_ == Stage::kJoining && feed_.fenced() >= ticket_) open_folder();
-    if (stage_ == Stage::kFencing && feed_.fenced() >= ticket_) {
+    if (stage_ == Stage::kJoining && feed_.passed_barrier() >= ticket_) open_folder();
+    if (stage_ == Stage::kAwaitsBarrier && feed_.passed_barrier() >= ticket_) {
       cut_ = feed_.state();
       shared_.at_cut = std::make_shared<const Erasures>(shared_.erasures);
       stage_ = Stage::kCopyingToCut;
     }
-    if (stage_ == Stage::kFencingAgain && feed_.fenced() >= ticket_) move_cut_past_erasures();
+    if (stage_ == Stage::kAwaitsSecondBarrier && feed_.passed_barrier() >= ticket_) move_cut_past_erasures();
     shared_.look_at_link();
     Time next = kNever;
     if (stage_ != Stage::kFinishing) {
@@ -184,15 +185,15 @@ class Backup final : public Actor, private Feed::Listener {
   // A replica's markers reflect every trim and forgetting that it has applied, so the cut must have them too.
   void go_on() {
     if (stage_ == Stage::kCopyingMarkers && all_have_markers()) {
-      ticket_ = feed_.request_fence();
-      stage_ = Stage::kFencing;
+      ticket_ = feed_.request_barrier();
+      stage_ = Stage::kAwaitsBarrier;
     }
     if (stage_ == Stage::kCopyingToCut && !first_behind()) {
-      ticket_ = feed_.request_fence();
-      stage_ = Stage::kFencingAgain;
+      ticket_ = feed_.request_barrier();
+      stage_ = Stage::kAwaitsSecondBarrier;
     }
     if (job_.running()) return;
-    if (stage_ == Stage::kFencingAgain && feed_.fenced() >= ticket_) return finish_folder();
+    if (stage_ == Stage::kAwaitsSecondBarrier && feed_.passed_barrier() >= ticket_) return finish_folder();
     save_unfinished();
   }
 
@@ -220,8 +221,8 @@ class Backup final : public Actor, private Feed::Listener {
   }
 
   void save_unfinished() {
-    if (!unsaved_ && env_.now >= save_at_) unsaved_ = {feed_.request_fence(), shard_manifests()};
-    if (!unsaved_ || feed_.fenced() < unsaved_->ticket) return;
+    if (!unsaved_ && env_.now >= save_at_) unsaved_ = {feed_.request_barrier(), shard_manifests()};
+    if (!unsaved_ || feed_.passed_barrier() < unsaved_->ticket) return;
     Manifest unfinished{env_.cluster, feed_.state(), std::move(unsaved_->shards)};
     unsaved_.reset();
     save_at_ = env_.now + options_.save_interval;
@@ -273,7 +274,7 @@ class Backup final : public Actor, private Feed::Listener {
   Folder folder_;         // Jobs change it.
   bool resumed_ = false;  // It goes on from an unfinished backup.
   Stage stage_ = Stage::kJoining;
-  FenceTicket ticket_;
+  BarrierTicket ticket_;
   State cut_;
   std::deque<ShardCopy> shards_;
   Job job_{env_};

@@ -39,7 +39,7 @@ Appends::Appends(const Context& context, Reads& reads, Meters& meters, bool netw
       meters_(meters),
       network_repeats_(network_repeats),
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
-      fencing_(context.feed),
+      barrier_queue_(context.feed),
       plain_credits_(context.env, context.clients),
       linked_credits_(context.env, context.clients),
       batch_credits_(context.env, context.clients) {}
@@ -79,7 +79,7 @@ Appends::Appends(const Context& context, Reads& reads, Meters& meters, bool netw
   if (context_.may_serve() && !is_command(append.hold) && append.if_last <= state.tail() &&
       append.form.upto <= state.tail() && append.since <= state.trims().before && context_.feed.connected())
     return send(append);
-  fencing_.add(append.token);
+  barrier_queue_.add(append.token);
   set_timer(append, kNever);
 }
 
@@ -122,12 +122,12 @@ void Appends::send_command(Append& append) {
   send_release(append);
 }
 
-void Appends::on_fence(Append& append) {
+void Appends::on_barrier(Append& append) {
   // It may have come before the founding, which says how tags are hashed.
-  if (append.stage == Stage::kFencing) append.tag = context_.hasher()(append.first().tag);
+  if (append.stage == Stage::kAwaitsBarrier) append.tag = context_.hasher()(append.first().tag);
   if (is_command(append.hold)) return send_command(append);
   const SeqNum trimmed_before = context_.state().trims().before;
-  if (append.stage == Stage::kFencing) {
+  if (append.stage == Stage::kAwaitsBarrier) {
     if (append.since > trimmed_before) {
       return refuse(append,
                     {ErrorCode::kInvalid, text("`since` is ", append.since,
@@ -504,7 +504,7 @@ void Appends::on_numbered(Append& append) {
   if (append.answer.status == AppendStatus::kAppended) return acknowledge(append, false);
   append.stage = Stage::kConfirming;
   set_timer(append, kNever);
-  fencing_.add(append.token);
+  barrier_queue_.add(append.token);
 }
 
 void Appends::on_check(const Check& check) {
@@ -601,8 +601,8 @@ bool Appends::is_stranded(const Append& append) const {
 void Appends::on_timer(Append& append) {
   if (append.stage == Stage::kCounting) return answer_appended(append);
   if (context_.env.now >= append.caller.deadline) {
-    const bool fencing = append.stage == Stage::kFencing || append.stage == Stage::kConfirming;
-    Refusal refusal = context_.timed_out(fencing                   ? "the sequencers"
+    const bool awaits_barrier = append.stage == Stage::kAwaitsBarrier || append.stage == Stage::kConfirming;
+    Refusal refusal = context_.timed_out(awaits_barrier            ? "the sequencers"
                                          : append.met_stalled_link ? "the shard of a further tag"
                                                                    : text("shard ", append.shard));
     refusal.maybe_applied = append.sends > 0;
@@ -690,7 +690,7 @@ void Appends::poll() {
   for (; !counting_.empty() && counting_.front().report <= meters_.answered_report(); counting_.pop_front()) {
     if (Append* append = slots_.find(counting_.front().token)) answer_appended(*append);
   }
-  fencing_.drain(slots_, [&](Append& append) { on_fence(append); });
+  barrier_queue_.drain(slots_, [&](Append& append) { on_barrier(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
   for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_}) {
     credits->shed(slots_, [&](Append& append) {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "common/wire/hold.h"
+#include "server/engine/barrier_queue.h"
 #include "server/engine/context.h"
-#include "server/engine/fence_queue.h"
 #include "server/engine/meters.h"
 #include "server/engine/reads.h"
 #include "server/engine/workflow_terms.h"
@@ -53,12 +53,13 @@ class Appends {
 
  private:
   enum class Stage : uint8_t {
-    kFencing,  // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim point.
+    kAwaitsBarrier,  // The engine has yet to learn of the shards, of `if_last`, or of the caller's trim
+                     // point.
     kWantsCredit,
     kSent,        // Or waiting for a primary to send it to.
     kAccepted,    // Waiting for the metalog's verdict.
     kChecking,    // A strong read decides whether it conflicts.
-    kConfirming,  // The ID is taken, or its workflow has ended. A fence shows that this engine may say so.
+    kConfirming,  // The ID is taken, or its workflow has ended. A barrier shows that this engine may say so.
     kConfirmingHeld,  // Its record lies below the trim point. A strong read shows whether it is still held.
     kConfirmingTrim,  // A primary has refused it as trimmed or erased. A strong read shows who has its ID.
     kCounting,        // It has its record, and its answer waits until its tenant's quota has the bytes.
@@ -152,7 +153,7 @@ class Appends {
   [[gnu::noinline]] static void end_metering(Append& append, bool may_be_stored);
   [[gnu::noinline]] void refuse_for_quota(Append& append);
   void on_reply(const wire::ShardAppendReply& reply);
-  void on_fence(Append& append);
+  void on_barrier(Append& append);
   void send_command(Append& append);
   void send_release(Append& append);
   void on_look(Append& append, const Check& check);
@@ -208,7 +209,7 @@ class Appends {
   Meters& meters_;
   const bool network_repeats_;
   Slots<Append> slots_;
-  FenceQueue fencing_;
+  BarrierQueue barrier_queue_;
   Credits plain_credits_;
   Credits linked_credits_;
   Credits batch_credits_;  // For those with so many links that they wait in line at their primaries.

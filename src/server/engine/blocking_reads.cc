@@ -1,5 +1,5 @@
-// The part of Reads that waits for a record. A waiter has had its fence, so when it wakes it needs no other:
-// it reads on from its last snapshot to whatever the engine has applied.
+// The part of Reads that waits for a record. A waiter has had its barrier, so when it wakes it needs no
+// other: it reads on from its last snapshot to whatever the engine has applied.
 #include "server/engine/reads.h"
 
 namespace metalog::engine {

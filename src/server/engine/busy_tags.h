@@ -1,5 +1,5 @@
 // Guesses which tags usually gain a record while they are being read. For those, a fetch that leaves beside
-// the fence comes back too old. A wrong guess costs time and nothing else.
+// the barrier comes back too old. A wrong guess costs time and nothing else.
 #pragma once
 
 #include <algorithm>

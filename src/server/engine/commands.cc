@@ -40,7 +40,7 @@ Commands::Commands(const Context& context, Reads& reads)
     : context_(context),
       reads_(reads),
       slots_(Pool::kCommands, static_cast<uint32_t>(context.env.random.next())),
-      fencing_(context.feed) {}
+      barrier_queue_(context.feed) {}
 
 void Commands::start(const Caller& caller, const wire::Command& command) {
   follow_members();
@@ -49,7 +49,7 @@ void Commands::start(const Caller& caller, const wire::Command& command) {
           members_learned_at_ < context_.env.arrived_after ? members_index_ : MetaIndex()};
   context_.clients.track(slot.caller, slot.token);
   slots_.set_timer(slot, caller.deadline);
-  reach_of(command) <= context_.state().tail() ? enqueue(slot) : fencing_.add(slot.token);
+  reach_of(command) <= context_.state().tail() ? enqueue(slot) : barrier_queue_.add(slot.token);
 }
 
 void Commands::follow_members() {
@@ -58,7 +58,7 @@ void Commands::follow_members() {
 }
 
 // What reaches past the tail is never sent: one copy could be refused, and a later one meet a longer log.
-void Commands::on_fence(Command& command) {
+void Commands::on_barrier(Command& command) {
   const SeqNum tail = context_.state().tail();
   const SeqNum reach = reach_of(command.body);
   if (reach <= tail) return enqueue(command);
@@ -210,7 +210,7 @@ void Commands::abandon(Token token, const std::optional<Refusal>& refusal) {
 
 void Commands::poll() {
   follow_members();
-  fencing_.drain(slots_, [&](Command& command) { on_fence(command); });
+  barrier_queue_.drain(slots_, [&](Command& command) { on_barrier(command); });
   slots_.fire_timers(context_.env.now, [&](Command& command) {
     if (context_.env.now < command.caller.deadline) return send(command);
     const bool is_reading = command.stage == Stage::kChecking || command.stage == Stage::kRechecking;

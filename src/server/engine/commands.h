@@ -5,9 +5,9 @@
 #include <string>
 
 #include "common/wire/admin.h"
+#include "server/engine/barrier_queue.h"
 #include "server/engine/context.h"
 #include "server/engine/copy_search.h"
-#include "server/engine/fence_queue.h"
 #include "server/engine/reads.h"
 
 namespace metalog::engine {
@@ -53,7 +53,7 @@ class Commands {
   };
 
   void follow_members();
-  void on_fence(Command& command);
+  void on_barrier(Command& command);
   void enqueue(Command& command);
   void begin_erasure(Command& command);
   void check_for_key(Command& command, const Check& check);
@@ -68,7 +68,7 @@ class Commands {
   Context context_;
   Reads& reads_;
   Slots<Command> slots_;
-  FenceQueue fencing_;
+  BarrierQueue barrier_queue_;
   std::deque<Token> unsent_erasures_;
   std::vector<Token> to_check_;
   size_t paced_ = 0;

@@ -11,7 +11,7 @@ namespace metalog::engine {
 
 struct Context {
   const State& state() const { return feed.state(); }
-  // Until then, every request waits for a fence.
+  // Until then, every request waits for a barrier.
   bool may_serve() const { return state().may_serve(); }
   TagHasher hasher() const { return state().hasher(env.cluster); }
   // Names the likeliest reason why a request reached its deadline.

@@ -2,7 +2,8 @@
 
 namespace metalog::engine {
 
-Dates::Dates(const Context& context) : context_(context), slots_(Pool::kDates, 0), fencing_(context.feed) {}
+Dates::Dates(const Context& context)
+    : context_(context), slots_(Pool::kDates, 0), barrier_queue_(context.feed) {}
 
 // The turn's own time may be from before a pause, and so from before the entry was even made.
 bool Dates::follow_log() {
@@ -13,10 +14,10 @@ bool Dates::follow_log() {
   return true;
 }
 
-void Dates::await_date_for_appends(const Caller& caller) { fencing_.add(add(caller, std::nullopt)); }
+void Dates::await_date_for_appends(const Caller& caller) { barrier_queue_.add(add(caller, std::nullopt)); }
 
 void Dates::start(const Caller& caller, const wire::AskDate& request) {
-  fencing_.add(add(caller, tail_at(Time(Duration(request.arrived_after_ns)))));
+  barrier_queue_.add(add(caller, tail_at(Time(Duration(request.arrived_after_ns)))));
 }
 
 Token Dates::add(const Caller& caller, std::optional<SeqNum> date) {
@@ -46,7 +47,7 @@ void Dates::abandon(Token token, const std::optional<Refusal>& refusal) {
 }
 
 void Dates::poll() {
-  fencing_.drain(slots_, [&](Question& question) { answer(question); });
+  barrier_queue_.drain(slots_, [&](Question& question) { answer(question); });
   slots_.fire_timers(context_.env.now, [&](Question& question) {
     abandon(question.token, context_.timed_out("the sequencers"));
   });

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "common/wire/date.h"
+#include "server/engine/barrier_queue.h"
 #include "server/engine/context.h"
-#include "server/engine/fence_queue.h"
 #include "server/engine/rising.h"
 
 namespace metalog::engine {
@@ -18,7 +18,7 @@ class Dates {
   SeqNum trim_point_at(Time time) const { return std::max(trim_points_.at(time), SeqNum(1)); }
   SeqNum tail_at(Time time) const { return tails_.at(time); }
 
-  // Answers an append that only asks for a date. That takes a fence: a date from an engine that lags would
+  // Answers an append that only asks for a date. That takes a barrier: a date from an engine that lags would
   // get new appends refused as too old.
   void await_date_for_appends(const Caller& caller);
 
@@ -41,7 +41,7 @@ class Dates {
   Rising trim_points_;
   Rising tails_;
   Slots<Question> slots_;
-  FenceQueue fencing_;
+  BarrierQueue barrier_queue_;
 };
 
 }  // namespace metalog::engine

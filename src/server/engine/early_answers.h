@@ -1,12 +1,12 @@
-// Answers that have come before their reads' fences. They lie together by fence, and not with their reads, so
-// they are written and read in order.
+// Answers that have come before their reads' barriers. They lie together by barrier, and not with their
+// reads, so they are written and read in order.
 #pragma once
 
 #include <map>
 #include <vector>
 
 #include "common/wire/shard.h"
-#include "server/ordering/fences.h"
+#include "server/ordering/barriers.h"
 
 namespace metalog::engine {
 
@@ -14,8 +14,8 @@ class EarlyAnswers {
  public:
   explicit EarlyAnswers(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // False if there is no room. While no fence comes, those of reads that have timed out fill it.
-  [[nodiscard]] bool add(FenceTicket ticket, const wire::FetchReply& reply) {
+  // False if there is no room. While no barrier comes, those of reads that have timed out fill it.
+  [[nodiscard]] bool add(BarrierTicket ticket, const wire::FetchReply& reply) {
     if (size_bytes_ + reply.items.size() > capacity_bytes_) return false;
     const auto [found, fresh] = answers_.try_emplace(ticket);
     if (fresh && !spares_.empty()) {
@@ -28,10 +28,10 @@ class EarlyAnswers {
     return true;
   }
 
-  // Visits and drops those whose fences have passed. `expect` sees each a little sooner.
+  // Visits and drops those whose barriers have passed. `expect` sees each a little sooner.
   template <class Expect, class Visit>
-  void drain(FenceTicket fenced, Expect expect, Visit visit) {
-    while (!answers_.empty() && answers_.begin()->first <= fenced) {
+  void drain(BarrierTicket passed, Expect expect, Visit visit) {
+    while (!answers_.empty() && answers_.begin()->first <= passed) {
       Answers answers = std::move(answers_.extract(answers_.begin()).mapped());
       auto& [replies, items] = answers;
       size_bytes_ -= replies.size() * sizeof(wire::FetchReply) + items.size();
@@ -59,7 +59,7 @@ class EarlyAnswers {
 
   const size_t capacity_bytes_;
   size_t size_bytes_ = 0;
-  std::map<FenceTicket, Answers> answers_;
+  std::map<BarrierTicket, Answers> answers_;
   std::vector<Answers> spares_;  // Kept for their memory.
 };
 

@@ -153,7 +153,7 @@ class Engine final : public Actor, public LogClock, Feed::Listener {
     const State& state = feed_.state();
     health.gauge("engine_tail", "The last sequence number that this engine has applied.", state.tail().value);
     health.gauge("engine_metalog_index", "The last metalog entry that it has applied.", state.index().value);
-    health.counter("engine_fence_rounds_total", "Fence rounds begun.", feed_.fence_rounds());
+    health.counter("engine_fence_rounds_total", "Barrier rounds begun.", feed_.barrier_rounds());
     health.gauge("engine_backlog", "Requests that wait for credit, because their shards are slow or flooded.",
                  reads_.backlog() + appends_.backlog());
     health.gauge("engine_takes_hints", "1 while blocking reads need hints.",

@@ -31,7 +31,7 @@ Refusal bad_cursor() { return {wire::ErrorCode::kInvalid, "the cursor isn't one 
 HeldLists::HeldLists(const Context& context)
     : context_(context),
       slots_(Pool::kHeldLists, static_cast<uint32_t>(context.env.boot)),
-      fencing_(context.feed) {}
+      barrier_queue_(context.feed) {}
 
 void HeldLists::start(const Caller& caller, const wire::ListHeld& request) {
   const auto spared = wire::SparedPlace::of(request.cursor);
@@ -41,18 +41,18 @@ void HeldLists::start(const Caller& caller, const wire::ListHeld& request) {
   list = {list.token, caller, std::string(request.prefix), place->tag, *place};
   if (spared) list.spared_before = std::max(spared->before, SeqNum(1));
   context_.clients.track(list.caller, list.token);
-  fencing_.add(list.token);
+  barrier_queue_.add(list.token);
   slots_.set_timer(list, caller.deadline);
 }
 
-void HeldLists::on_fence(List& list) {
+void HeldLists::on_barrier(List& list) {
   const State& state = context_.state();
   if (list.place.shard >= state.shard_count()) return refuse(list, bad_cursor());
   if (list.spared_before && state.version() < kThirdClusterVersion)
     return refuse(list,
                   {wire::ErrorCode::kInvalid, "a list of spared tags needs `metalog upgrade finalize`"});
-  list.fenced_tail = state.tail();
-  list.fenced_length = state.shard(list.place.shard).ordered.length;
+  list.barrier_tail = state.tail();
+  list.barrier_length = state.shard(list.place.shard).ordered.length;
   fetch(list);
 }
 
@@ -61,7 +61,7 @@ void HeldLists::fetch(List& list) {
                       .tag = list.place.tag,
                       .after = list.counted,
                       .upto = list.spared_before ? *list.spared_before - 1 : SeqNum::max(),
-                      .min_through = list.fenced_tail,
+                      .min_through = list.barrier_tail,
                       .backward = list.spared_before.has_value(),
                       .id = Bytes(list.prefix),
                       .lists_held = true,
@@ -74,7 +74,7 @@ void HeldLists::on_reply(const wire::FetchReply& reply) {
   List* list = slots_.find(reply.route.token);
   if (list == nullptr || list->tries.count == 0 || !context_.router.on_reply(reply, list->tries)) return;
   std::optional<wire::HeldPage> page = decode<wire::HeldPage>(reply.items);
-  if (!page || validity_of(reply, list->place.shard, context_).clear < list->fenced_length) {
+  if (!page || validity_of(reply, list->place.shard, context_).clear < list->barrier_length) {
     return slots_.set_timer(*list, std::min(context_.router.retry_time(list->tries), list->caller.deadline));
   }
   const std::optional<TagKey> tag = decode<TagKey>(page->cursor);
@@ -141,11 +141,12 @@ void HeldLists::abandon(Token token, const std::optional<Refusal>& refusal) {
 }
 
 void HeldLists::poll() {
-  fencing_.drain(slots_, [&](List& list) { on_fence(list); });
+  barrier_queue_.drain(slots_, [&](List& list) { on_barrier(list); });
   slots_.fire_timers(context_.env.now, [&](List& list) {
     if (context_.env.now >= list.caller.deadline) {
-      const bool fenced = list.tries.count > 0;
-      return refuse(list, context_.timed_out(fenced ? text("shard ", list.place.shard) : "the sequencers"));
+      const bool has_barrier = list.tries.count > 0;
+      return refuse(list,
+                    context_.timed_out(has_barrier ? text("shard ", list.place.shard) : "the sequencers"));
     }
     if (context_.router.may_hedge(list.tries)) return fetch(list);
     slots_.set_timer(list, std::min(context_.env.peers.next_try(list.tries.sent_at), list.caller.deadline));

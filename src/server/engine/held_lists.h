@@ -4,8 +4,8 @@
 #include <string>
 
 #include "common/wire/hold.h"
+#include "server/engine/barrier_queue.h"
 #include "server/engine/context.h"
-#include "server/engine/fence_queue.h"
 
 namespace metalog::engine {
 
@@ -29,14 +29,14 @@ class HeldLists {
     TagKey from;                          // Where the page begins,
     Place place;                          // and its next fetch.
     std::optional<SeqNum> spared_before;  // As in wire::SparedPlace.
-    SeqNum fenced_tail;
-    Offset fenced_length;
+    SeqNum barrier_tail;
+    Offset barrier_length;
     Tries tries;
     wire::HeldPage page;
     SeqNum counted;  // Unless it is zero, the page's last tag is counted only so far.
   };
 
-  void on_fence(List& list);
+  void on_barrier(List& list);
   void fetch(List& list);
   static void add_to_page(List& list, std::vector<wire::HeldTag> tags);
   // Gives where the next page begins, and drops the tags from there on. Nothing if it needs another fetch.
@@ -46,7 +46,7 @@ class HeldLists {
 
   Context context_;
   Slots<List> slots_;
-  FenceQueue fencing_;
+  BarrierQueue barrier_queue_;
 };
 
 }  // namespace metalog::engine

@@ -23,8 +23,8 @@ struct Query {
     caller.blocking = true;
     renew_deadline(caller, env.now);
   }
-  // A blocking read's wait is for a record. For a fence or a shard it waits about as long as any other read,
-  // each time that it wakes, since this engine may be cut off from them.
+  // A blocking read's wait is for a record. For a barrier or a shard it waits about as long as any other
+  // read, each time that it wakes, since this engine may be cut off from them.
   void renew_deadline(Caller& caller, Time now) const {
     constexpr Duration kLeastTimeout = 2s;
     caller.deadline = std::min(wait_until + timeout, now + std::max(timeout, kLeastTimeout));
@@ -32,14 +32,14 @@ struct Query {
 
   SeqNum furthest() const { return std::max(after, upto.value_or(after)); }
   // A read within what is ordered already has its records without one.
-  bool needs_fence(const Context& context) const {
+  bool needs_barrier(const Context& context) const {
     return !upto || !context.may_serve() || furthest() > context.state().tail();
   }
-  // But their data may have been erased. For that alone, a RollCall is as good as a fence.
+  // But their data may have been erased. For that alone, a RollCall is as good as a barrier.
   bool must_hear_of_erasures() const { return limit > 0; }
-  // After the fence, if it needed one: sets `least`. False if the range lies `beyond` the tail.
-  [[nodiscard]] bool pin(SeqNum tail, SeqNum fenced_tail) {
-    least = upto ? *upto : std::max(after, fenced_tail);
+  // After the barrier, if it needed one: sets `least`. False if the range lies `beyond` the tail.
+  [[nodiscard]] bool pin(SeqNum tail, SeqNum barrier_tail) {
+    least = upto ? *upto : std::max(after, barrier_tail);
     return furthest() <= tail;
   }
   Refusal beyond(SeqNum tail) const;

@@ -25,7 +25,7 @@ Reads::Reads(const Context& context, RollCall& roll_call, size_t early_answer_by
     : context_(context),
       roll_call_(roll_call),
       slots_(Pool::kReads, static_cast<uint32_t>(context.env.random.next())),
-      fencing_(context.feed),
+      barrier_queue_(context.feed),
       early_(early_answer_bytes),
       credits_(context.env, context.clients),
       waiters_(context.feed) {}
@@ -88,36 +88,37 @@ void Reads::begin(Read& read, Bytes id) {
   read.ticket = {};
   read.round = 0;
   read.tail_at_start = SeqNum::max();
-  read.fenced_length = {};
+  read.barrier_length = {};
   read.compacted = context_.state().erasures().compacted();
-  read.stage = Stage::kFencing;
+  read.stage = Stage::kAwaitsBarrier;
   read.hot = read.waited = read.answered = false;
-  const bool is_ordered = !read.query.needs_fence(context_);
+  const bool is_ordered = !read.query.needs_barrier(context_);
   if (is_ordered && (read.append != 0 || !read.query.must_hear_of_erasures()))
     return pin(read) ? fetch(read) : void();
-  read.ticket = context_.feed.request_fence();
+  read.ticket = context_.feed.request_barrier();
   if (is_ordered) read.round = roll_call_.join(read.ticket, read.caller.deadline);
-  CHECK(!is_fenced(read));  // A fence that has passed may predate the request.
+  CHECK(!has_barrier(read));  // A barrier that has passed may predate the request.
   const State& state = context_.state();
   bool fetches = context_.may_serve();
   if (fetches) {
     read.shard = state.home_of(read.tag);
     read.tail_at_start = state.tail();
     read.hot = !is_ordered && busy_.has(read.tag);
-    // A hot tag's fetch has to follow the fence. A relay can see to that a hop sooner.
+    // A hot tag's fetch has to follow the barrier. A relay can see to that a hop sooner.
     fetches = !read.hot || context_.router.relay() != Address();
   }
-  // A range that lies beyond the tail is refused by the fence alone.
-  if (!fetches || read.query.upto || read.query.after > state.tail()) fencing_.add(read.token, read.ticket);
+  // A range that lies beyond the tail is refused by the barrier alone.
+  if (!fetches || read.query.upto || read.query.after > state.tail())
+    barrier_queue_.add(read.token, read.ticket);
   fetches ? fetch(read) : set_timer(read, kNever);
 }
 
 bool Reads::pin(Read& read) {
-  const bool fenced = read.ticket != FenceTicket() && read.round == 0;
-  CHECK(read.stage == Stage::kFencing && is_fenced(read));
-  CHECK(fenced || read.query.upto);  // Only a known snapshot needs no fence.
+  const bool is_past_barrier = read.ticket != BarrierTicket() && read.round == 0;
+  CHECK(read.stage == Stage::kAwaitsBarrier && has_barrier(read));
+  CHECK(is_past_barrier || read.query.upto);  // Only a known snapshot needs no barrier.
   const State& state = context_.state();
-  if (!read.query.pin(state.tail(), context_.feed.fenced_tail(read.ticket)))
+  if (!read.query.pin(state.tail(), context_.feed.barrier_tail(read.ticket)))
     return refuse(read, read.query.beyond(state.tail())), false;
   context_.env.trace.request("fenced", context_.env.self, read.token, context_.env.now);
   read.stage = Stage::kFetching;
@@ -125,26 +126,27 @@ bool Reads::pin(Read& read) {
     if (read.text) read.tag = context_.hasher()(*read.text);
     read.shard = state.home_of(read.tag);
   }
-  if (fenced) read.fenced_length = state.shard(read.shard).ordered.length;
+  if (is_past_barrier) read.barrier_length = state.shard(read.shard).ordered.length;
   return true;
 }
 
-void Reads::on_fence(Read& read) {
-  if (read.stage != Stage::kFencing || !pin(read)) return;
+void Reads::on_barrier(Read& read) {
+  if (read.stage != Stage::kAwaitsBarrier || !pin(read)) return;
   refetched_ += read.answered ? 1 : 0;  // There was no room to keep that answer.
   if (read.answered || read.tries.count == 0) fetch(read);
 }
 
 void Reads::on_roll_call() {
   slots_.for_each([&](Read& read) {
-    if (read.stage != Stage::kFencing || is_fenced(read) || !roll_call_.has_passed(read.round)) return;
+    if (read.stage != Stage::kAwaitsBarrier || has_barrier(read) || !roll_call_.has_passed(read.round))
+      return;
     read.ticket = {};
-    on_fence(read);
+    on_barrier(read);
   });
 }
 
 void Reads::fetch(Read& read) {
-  // A relay merges a hot tag's fetches over a whole fence round, so each costs the shard next to nothing.
+  // A relay merges a hot tag's fetches over a whole barrier round, so each costs the shard next to nothing.
   constexpr size_t kUsuallyMerged = 64;
   const bool merged = read.hot && context_.router.relay() != Address();
   const size_t cost = kRequestCost / (merged ? kUsuallyMerged : 1);
@@ -155,10 +157,10 @@ void Reads::fetch(Read& read) {
     return read.loan.state == Loan::State::kWaiting ? set_timer(read, kNever)
                                                     : refuse(read, too_busy(read.shard));
   }
-  if (read.stage == Stage::kFencing && is_fenced(read) && !pin(read)) return;
+  if (read.stage == Stage::kAwaitsBarrier && has_barrier(read) && !pin(read)) return;
   const Query& query = read.query;
   // A replica that is cut off from the sequencers may never get to `upto`, and still be able to vouch for it.
-  const bool may_wait = read.stage != Stage::kFencing && !(query.upto && read.tries.count % 2 == 0);
+  const bool may_wait = read.stage != Stage::kAwaitsBarrier && !(query.upto && read.tries.count % 2 == 0);
   // A check has no client that could hold a permit.
   const bool large = read.caller.large_page || read.append != 0;
   wire::Fetch& request = request_;
@@ -210,23 +212,23 @@ void Reads::on_reply(const wire::FetchReply& reply) {
     context_.clients.note_queued(read->caller.client, context_.env.now - read->caller.began);
   if (!context_.router.on_reply(reply, read->tries)) return;
   context_.env.trace.request("fetched", context_.env.self, read->token, context_.env.now);
-  if (read->stage == Stage::kFencing) {
+  if (read->stage == Stage::kAwaitsBarrier) {
     if (read->answered) return;
-    if (!is_fenced(*read)) return keep_for_fence(*read, reply);
+    if (!has_barrier(*read)) return keep_for_barrier(*read, reply);
     if (!pin(*read)) return;
   }
   if (read->stage == Stage::kFetching) judge(*read, reply);
 }
 
-void Reads::keep_for_fence(Read& read, const wire::FetchReply& reply) {
+void Reads::keep_for_barrier(Read& read, const wire::FetchReply& reply) {
   if (reply.status == wire::FetchStatus::kUnavailable) return fetch_again(read);
   set_timer(read, kNever);
   read.answered = true;
   const size_t size_bytes = reply.items.size();
   const bool fits =
       size_bytes <= kKiB || (read.append == 0 && context_.clients.reserve(read.caller, size_bytes));
-  // Without room for it, it is fetched again after the fence.
-  if (!fits || !early_.add(read.ticket, reply)) fencing_.add(read.token, read.ticket);
+  // Without room for it, it is fetched again after the barrier.
+  if (!fits || !early_.add(read.ticket, reply)) barrier_queue_.add(read.token, read.ticket);
 }
 
 void Reads::judge(Read& read, const wire::FetchReply& reply) {
@@ -244,7 +246,8 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
 
   const Validity validity = validity_of(reply, read.shard, context_);
   // A release without a record has no number, so only the log's length shows that the replica knows of it.
-  if (validity.clear < read.fenced_length && reply.kept_from < reply.trimmed_before) return fetch_again(read);
+  if (validity.clear < read.barrier_length && reply.kept_from < reply.trimmed_before)
+    return fetch_again(read);
   // Going forward, later records change neither a page that is full nor the start of a history.
   const bool settled =
       !query.backward && !read.is_by_id() && (excerpt.more || reply.status == wire::FetchStatus::kTrimmed);
@@ -348,8 +351,8 @@ void Reads::on_timer(Read& read) {
   const Time now = context_.env.now;
   if (read.stage == Stage::kSleeping || read.stage == Stage::kWatching) return end_wait(read);
   if (now >= read.caller.deadline) {
-    const bool fencing = read.stage == Stage::kFencing && !is_fenced(read);
-    return refuse(read, context_.timed_out(fencing                             ? "the sequencers"
+    const bool awaits_barrier = read.stage == Stage::kAwaitsBarrier && !has_barrier(read);
+    return refuse(read, context_.timed_out(awaits_barrier                      ? "the sequencers"
                                            : read.stage == Stage::kWantsPermit ? "other large reads"
                                                                                : text("shard ", read.shard)));
   }
@@ -381,16 +384,16 @@ void Reads::abandon(Token token, const std::optional<Refusal>& refusal) {
 
 [[gnu::flatten]] void Reads::take_early_answers() {
   const auto expect_early = [&](const wire::FetchReply& reply) { expect(reply); };
-  early_.drain(context_.feed.fenced(), expect_early, [&](const wire::FetchReply& reply) {
+  early_.drain(context_.feed.passed_barrier(), expect_early, [&](const wire::FetchReply& reply) {
     Read* read = slots_.find(reply.route.token);
-    if (read != nullptr && read->stage == Stage::kFencing && pin(*read)) judge(*read, reply);
+    if (read != nullptr && read->stage == Stage::kAwaitsBarrier && pin(*read)) judge(*read, reply);
   });
 }
 
 void Reads::poll() {
   waiters_.renew(context_.env.now);
   take_early_answers();
-  fencing_.drain(slots_, [&](Read& read) { on_fence(read); });
+  barrier_queue_.drain(slots_, [&](Read& read) { on_barrier(read); });
   slots_.fire_timers(context_.env.now, [&](Read& read) { on_timer(read); });
   wake();
   if (vigil_.has_lost_touch()) refuse_sleepers();

@@ -1,15 +1,15 @@
-// Reads by tag. The fence and the fetch travel side by side, and the answer is released once it is known to
-// hold at a snapshot that the fence allows. A read is looked at twice: when it comes, and when its answer
+// Reads by tag. The barrier and the fetch travel side by side, and the answer is released once it is known to
+// hold at a snapshot that the barrier allows. A read is looked at twice: when it comes, and when its answer
 // does.
 #pragma once
 
 #include <string>
 #include <vector>
 
+#include "server/engine/barrier_queue.h"
 #include "server/engine/busy_tags.h"
 #include "server/engine/credits.h"
 #include "server/engine/early_answers.h"
-#include "server/engine/fence_queue.h"
 #include "server/engine/fetch_reply.h"
 #include "server/engine/latencies.h"
 #include "server/engine/roll_call.h"
@@ -63,8 +63,8 @@ class Reads {
 
  private:
   enum class Stage : uint8_t {
-    kFencing,   // Perhaps fetching too. Its fence may have passed unnoticed.
-    kFetching,  // `query.least` is set from here on.
+    kAwaitsBarrier,  // Perhaps fetching too. Its barrier may have passed unnoticed.
+    kFetching,       // `query.least` is set from here on.
     kWantsPermit,
     kSleeping,  // Until a fingerprint matches.
     kWatching,  // Until the tail moves: with a link open, no fingerprint will tell.
@@ -80,10 +80,10 @@ class Reads {
     TagKey tag;
     Tries tries;
     Loan loan;
-    FenceTicket ticket;
-    RollCall::Round round = 0;  // Only if it needs its fence for nothing but erasures.
-    SeqNum tail_at_start;       // SeqNum::max() for a read without a fence.
-    Offset fenced_length;       // Its shard's, once it has a fence.
+    BarrierTicket ticket;
+    RollCall::Round round = 0;  // Only if it needs its barrier for nothing but erasures.
+    SeqNum tail_at_start;       // SeqNum::max() for a read without a barrier.
+    Offset barrier_length;      // Its shard's, once it has a barrier.
     uint64_t compacted = 0;     // Erasures, when it got its token.
     Token append = 0;           // Set for a check, which has no client.
     ShardId shard = 0;
@@ -93,7 +93,7 @@ class Reads {
     bool peeks = false;      // Its limit is 0, so it fetches a record only to tell whether there is one.
     bool follows = false;
     bool waited = false;
-    bool answered = false;      // Before its fence.
+    bool answered = false;      // Before its barrier.
     uint32_t waiter_place = 0;  // While it sleeps.
     std::unique_ptr<std::string> id;
     // The tag, if its key could be another's too, or can't be computed before the founding.
@@ -104,15 +104,15 @@ class Reads {
   void name(Read& read, Bytes tag);
   Read& make_check(Token append, Bytes tag, const Caller& caller);
   void begin(Read& read, Bytes id);
-  bool is_fenced(const Read& read) const { return read.ticket <= context_.feed.fenced(); }
+  bool has_barrier(const Read& read) const { return read.ticket <= context_.feed.passed_barrier(); }
   // False if that has ended the read.
   [[nodiscard]] bool pin(Read& read);
-  [[gnu::noinline]] void on_fence(Read& read);
+  [[gnu::noinline]] void on_barrier(Read& read);
   void fetch(Read& read);
   void expect(const wire::FetchReply& reply) const { slots_.prefetch_slot(reply.route.token); }
   void on_reply(const wire::FetchReply& reply);
   [[gnu::noinline]] void on_copy(const wire::FetchReply& reply) { on_reply(reply); }
-  void keep_for_fence(Read& read, const wire::FetchReply& reply);
+  void keep_for_barrier(Read& read, const wire::FetchReply& reply);
   void take_early_answers();
   void judge(Read& read, const wire::FetchReply& reply);
   void accept(Read& read, const wire::FetchReply& reply, const Excerpt& excerpt, const Validity& validity,
@@ -139,7 +139,7 @@ class Reads {
   Context context_;
   RollCall& roll_call_;
   Slots<Read> slots_;
-  FenceQueue fencing_;  // Only those that have nothing else to wait for.
+  BarrierQueue barrier_queue_;  // Only those that have nothing else to wait for.
   EarlyAnswers early_;
   Credits credits_;
   wire::Fetch request_;  // Most of it stays the same from one to the next.

@@ -3,14 +3,15 @@
 namespace metalog::engine {
 namespace {
 
-// For a fence, and for a round's answers.
+// For a barrier, and for a round's answers.
 constexpr Duration kPatience = 100ms;
 constexpr Duration kLeastPause = 2ms;
 
 }  // namespace
 
-RollCall::Round RollCall::join(FenceTicket ticket, Time deadline) {
-  if (std::exchange(ticket_, ticket) <= context_.feed.fenced()) ask_at_ = context_.env.now + kPatience;
+RollCall::Round RollCall::join(BarrierTicket ticket, Time deadline) {
+  if (std::exchange(ticket_, ticket) <= context_.feed.passed_barrier())
+    ask_at_ = context_.env.now + kPatience;
   wanted_until_ = std::max(wanted_until_, deadline);
   return wanted_ = next_;
 }
@@ -33,11 +34,11 @@ bool RollCall::on_answer(Address from, const wire::TellErasureCount& told) {
 
 Time RollCall::poll() {
   Env& env = context_.env;
-  const FenceTicket fenced = context_.feed.fenced();
-  if (ticket_ <= fenced || wanted_ <= passed_ || env.now >= wanted_until_) return kNever;
+  const BarrierTicket passed = context_.feed.passed_barrier();
+  if (ticket_ <= passed || wanted_ <= passed_ || env.now >= wanted_until_) return kNever;
   // There, each election would have every engine connect to every loop.
   if (context_.feed.upstream().in_large_cluster()) return kNever;
-  if (std::exchange(fenced_, fenced) != fenced) ask_at_ = env.now + kPatience;
+  if (std::exchange(passed_barrier_, passed) != passed) ask_at_ = env.now + kPatience;
   if (env.now < ask_at_) return ask_at_;
   context_.router.keep_direct_connections();
   const wire::AskErasureCount ask{env.boot, next_++};

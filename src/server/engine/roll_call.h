@@ -1,5 +1,5 @@
-// A read of what is ordered takes a fence only to learn of erasures. While no fence comes, the storage loops
-// can stand in: an erasure returns only once one of them has it. See docs/protocol/erasing.md.
+// A read of what is ordered takes a barrier only to learn of erasures. While no barrier comes, the storage
+// loops can stand in: an erasure returns only once one of them has it. See docs/protocol/erasing.md.
 #pragma once
 
 #include <map>
@@ -18,7 +18,7 @@ class RollCall {
 
   // For a read that has just taken this ticket. Once either has passed, the State has every erasure that
   // had returned by now.
-  Round join(FenceTicket ticket, Time deadline);
+  Round join(BarrierTicket ticket, Time deadline);
   bool has_passed(Round round) const { return round != 0 && round <= passed_; }
   // True if a further round has passed.
   [[nodiscard]] bool on_answer(Address from, const wire::TellErasureCount& told);
@@ -30,9 +30,9 @@ class RollCall {
   Round wanted_ = 0;
   Round passed_ = 0;
   std::map<Address, Round> answered_;  // By loops that knew of nothing new.
-  FenceTicket ticket_;                 // The newest of those that have joined,
+  BarrierTicket ticket_;               // The newest of those that have joined,
   Time wanted_until_{};                // and their last deadline.
-  FenceTicket fenced_;
+  BarrierTicket passed_barrier_;
   Time ask_at_{};
 };
 

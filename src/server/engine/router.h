@@ -69,11 +69,11 @@ class Router {
     route.engine = env_.self;
     route.replica = replica;
     route.token = token;
-    route.sent = turn().timestamp;
+    route.sent = first_tries().timestamp;
   }
   // For a replica's answer.
   Duration timeout(unsigned timeouts) {
-    return timeouts == 0 ? turn().timeout : peers_.timeout(Role::kStorage, timeouts);
+    return timeouts == 0 ? first_tries().timeout : peers_.timeout(Role::kStorage, timeouts);
   }
 
   // Fills in the route and sends. Returns when to try again.
@@ -101,11 +101,13 @@ class Router {
     request.incarnation = feed_.state().incarnations().current_in_short();
     const Duration transfer = request.limit_bytes > kLargeAnswerBytes ? kLargeAnswerTime : 0s;
     if (is_plain) return env_.now + timeout(tries.timeouts) + transfer;
-    // A hot tag gains a record between its fetch and its fence. The relay can put them in turn, a hop sooner.
-    const bool before_fence = request.min_through == SeqNum() && request.upto == SeqNum::max();
-    const bool fenced = hot && before_fence && tries.count == 1 && path_to(tries.replica, 0) != tries.replica;
-    if (fenced) request.min_through = wire::kThroughNextFence;
-    return retry_time(tries) + transfer + (fenced ? peers_.timeout(Role::kRelay) / 2 : 0s);
+    // A hot tag gains a record between its fetch and its barrier. The relay can put them in turn, a hop
+    // sooner.
+    const bool before_barrier = request.min_through == SeqNum() && request.upto == SeqNum::max();
+    const bool at_relay =
+        hot && before_barrier && tries.count == 1 && path_to(tries.replica, 0) != tries.replica;
+    if (at_relay) request.min_through = wire::kThroughNextBarrier;
+    return retry_time(tries) + transfer + (at_relay ? peers_.timeout(Role::kRelay) / 2 : 0s);
   }
   void send(const wire::Fetch& request, const Tries& tries) {
     if (request.route.replica == Address()) return;  // The shard has no replicas yet.
@@ -156,7 +158,7 @@ class Router {
   static constexpr size_t kLargeAnswerBytes = 256 * kKiB;
 
   // What all first tries of a turn have in common.
-  struct Turn {
+  struct FirstTries {
     Time began = kNever;
     wire::Timestamp timestamp;
     Duration timeout{};
@@ -180,10 +182,10 @@ class Router {
   bool misses(Address relay, Address replica) const;
   Address detour_to(Address replica, unsigned timeouts);
   bool has_own_gateways() const { return relay_ == Address() && gateways_.any(); }
-  const Turn& turn() {
-    if (turn_.began != env_.now)
-      turn_ = {env_.now, wire::Timestamp::of(env_.now), peers_.timeout(Role::kStorage)};
-    return turn_;
+  const FirstTries& first_tries() {
+    if (first_tries_.began != env_.now)
+      first_tries_ = {env_.now, wire::Timestamp::of(env_.now), peers_.timeout(Role::kStorage)};
+    return first_tries_;
   }
   // False if the shard has no replicas yet.
   bool choose(ShardId id, Tries& tries, bool hot);
@@ -206,7 +208,7 @@ class Router {
   std::vector<Choice> choices_;   // By shard.
   Time left_relay_at_;
   Time hang_up_at_ = kNever;
-  Turn turn_;
+  FirstTries first_tries_;
   wire::Route noted_;
   Time noted_at_;
   uint64_t fetches_ = 0;

@@ -55,7 +55,7 @@ size_t ScanStream::item_bytes() const {
 }
 
 void ScanStream::open(uint64_t span, size_t size_bytes) {
-  lanes_.resize(end_shard_ - first_shard_);
+  strands_.resize(end_shard_ - first_shard_);
   horizon_ = std::max(horizon_, position_ + std::min(span, kept_span()));
   planned_bytes_ = size_bytes;
 }
@@ -64,17 +64,17 @@ bool ScanStream::is_bulk() const { return planned_bytes_ > kSmallPageBytes; }
 
 // Twice an even share, or more for a shard that lately had more, while the memory lasts. A shard's records
 // come in sequence ranges, so a short span gets the shares of a whole page.
-uint32_t ScanStream::limit_for(const Lane& lane) const {
+uint32_t ScanStream::limit_for(const Strand& strand) const {
   const size_t page_bytes = is_bulk() ? wire::kPageBytes : kSmallPageBytes;
   const size_t allowed_bytes = 2 * std::max(planned_bytes_, page_bytes);
   const size_t free_bytes = allowed_bytes - std::min(allowed_bytes, held_bytes_);
   // The reader may be waiting for this shard, and nothing is freed until it has answered.
-  if (free_bytes == 0 && lane.covered > position_) return 0;
-  const auto span = static_cast<double>(horizon_ - lane.covered);
+  if (free_bytes == 0 && strand.covered > position_) return 0;
+  const auto span = static_cast<double>(horizon_ - strand.covered);
   const auto planned_bytes =
       static_cast<size_t>(static_cast<double>(planned_bytes_) * span / static_cast<double>(open_span()));
-  const size_t even_bytes = 2 * std::max(planned_bytes, page_bytes) / std::max<size_t>(lanes_.size(), 2);
-  const size_t usual_bytes = std::min(static_cast<size_t>(2 * lane.bytes_per_rank * span), free_bytes);
+  const size_t even_bytes = 2 * std::max(planned_bytes, page_bytes) / std::max<size_t>(strands_.size(), 2);
+  const size_t usual_bytes = std::min(static_cast<size_t>(2 * strand.bytes_per_rank * span), free_bytes);
   return static_cast<uint32_t>(
       std::clamp(std::max(even_bytes, usual_bytes), kLeastAnswerBytes, wire::kPageBytes));
 }
@@ -82,46 +82,46 @@ uint32_t ScanStream::limit_for(const Lane& lane) const {
 bool ScanStream::choose_fetches(const RecentSeqRanges& seq_ranges, std::vector<ShardId>& chosen) {
   bool passed = false;
   for (ShardId shard = first_shard_; shard < end_shard_ && position_ < horizon_; ++shard) {
-    Lane& lane = lane_of(shard);
-    if (lane.is_asked() || lane.covered >= horizon_) continue;
-    lane.covered = std::max(lane.covered, position_);
-    const SeqNum near = position_of(lane.covered);
+    Strand& strand = strand_of(shard);
+    if (strand.is_asked() || strand.covered >= horizon_) continue;
+    strand.covered = std::max(strand.covered, position_);
+    const SeqNum near = position_of(strand.covered);
     const SeqNum far = position_of(horizon_);
     if (seq_ranges.last_seq(shard) <= std::min(near, far)) {
-      lane.covered = horizon_;
+      strand.covered = horizon_;
       passed = true;
       continue;
     }
-    lane.asked_upto = horizon_;
-    lane.min_through = std::min(std::max(near, far), seq_ranges.last_seq(shard));
-    lane.limit_bytes = limit_for(lane);
-    held_bytes_ += lane.limit_bytes;
-    if (lane.is_asked()) chosen.push_back(shard);
+    strand.asked_upto = horizon_;
+    strand.min_through = std::min(std::max(near, far), seq_ranges.last_seq(shard));
+    strand.limit_bytes = limit_for(strand);
+    held_bytes_ += strand.limit_bytes;
+    if (strand.is_asked()) chosen.push_back(shard);
   }
   return passed;
 }
 
 wire::Fetch ScanStream::fetch_for(ShardId shard) const {
-  const Lane& lane = lanes_.at(shard - first_shard_);
-  CHECK(lane.is_asked() && lane.covered < lane.asked_upto);
-  const SeqNum near = position_of(lane.covered);
-  const SeqNum far = position_of(lane.asked_upto);
+  const Strand& strand = strands_.at(shard - first_shard_);
+  CHECK(strand.is_asked() && strand.covered < strand.asked_upto);
+  const SeqNum near = position_of(strand.covered);
+  const SeqNum far = position_of(strand.asked_upto);
   return {.shard = shard,
           .tag = kWholeShard,
           .after = std::min(near, far),
           .upto = std::max(near, far),
-          .min_through = lane.min_through,
-          .limit_bytes = lane.limit_bytes,
+          .min_through = strand.min_through,
+          .limit_bytes = strand.limit_bytes,
           .backward = selection_.backward,
           .id = Bytes(selection_.prefix),
           .scan = wire::ShardScan{selection_.share, selection_.batches}};
 }
 
 size_t ScanStream::read_bytes_for(ShardId shard) const {
-  const Lane& lane = lanes_.at(shard - first_shard_);
-  const size_t records = std::min(lane.asked_upto - lane.covered, kMaxSpan) / lanes_.size();
+  const Strand& strand = strands_.at(shard - first_shard_);
+  const size_t records = std::min(strand.asked_upto - strand.covered, kMaxSpan) / strands_.size();
   return std::min(records * item_bytes(),
-                  selection_.takes_all() ? size_t{lane.limit_bytes} : kMostFilteredBytes);
+                  selection_.takes_all() ? size_t{strand.limit_bytes} : kMostFilteredBytes);
 }
 
 bool ScanStream::are_in_order(Bytes items, Rank after, Rank upto) const {
@@ -132,43 +132,45 @@ bool ScanStream::are_in_order(Bytes items, Rank after, Rank upto) const {
 }
 
 bool ScanStream::on_answer(ShardId shard, const wire::FetchReply& reply) {
-  Lane& lane = lane_of(shard);
+  Strand& strand = strand_of(shard);
   // The replica may have trimmed further than this engine knows.
   const bool trimmed =
       reply.status == wire::FetchStatus::kTrimmed && fetch_for(shard).after + 1 < reply.trimmed_before;
   if (trimmed) {
     note_trim(reply.trimmed_before);
   } else {
-    const Rank covered = reply.cut_at ? rank_of(*reply.cut_at) : lane.asked_upto;
-    if (reply.status != wire::FetchStatus::kOk || reply.through < lane.min_through ||
-        covered <= lane.covered || covered > lane.asked_upto ||
-        !are_in_order(reply.items, lane.covered, covered)) {
+    const Rank covered = reply.cut_at ? rank_of(*reply.cut_at) : strand.asked_upto;
+    if (reply.status != wire::FetchStatus::kOk || reply.through < strand.min_through ||
+        covered <= strand.covered || covered > strand.asked_upto ||
+        !are_in_order(reply.items, strand.covered, covered)) {
       return false;
     }
-    const auto span = static_cast<double>(covered - std::exchange(lane.covered, covered));
-    lane.bytes_per_rank = std::max(static_cast<double>(reply.items.size()) / span, lane.bytes_per_rank / 2);
+    const auto span = static_cast<double>(covered - std::exchange(strand.covered, covered));
+    strand.bytes_per_rank =
+        std::max(static_cast<double>(reply.items.size()) / span, strand.bytes_per_rank / 2);
   }
-  held_bytes_ -= std::exchange(lane.limit_bytes, 0);
+  held_bytes_ -= std::exchange(strand.limit_bytes, 0);
   if (trimmed || reply.items.empty()) return true;
-  held_bytes_ += lane.answers.emplace_back(reply.items).size();
-  if (lane.answers.size() == 1) push_head(shard);
+  held_bytes_ += strand.answers.emplace_back(reply.items).size();
+  if (strand.answers.size() == 1) push_head(shard);
   return true;
 }
 
 void ScanStream::push_head(ShardId shard) {
-  const Lane& lane = lane_of(shard);
-  heads_.emplace(rank_of_record(SeqNum(load<uint64_t>(lane.answers.front().data() + lane.offset))), shard);
+  const Strand& strand = strand_of(shard);
+  heads_.emplace(rank_of_record(SeqNum(load<uint64_t>(strand.answers.front().data() + strand.offset))),
+                 shard);
 }
 
 std::optional<ShardId> ScanStream::awaited() const {
-  const auto last = std::ranges::min_element(lanes_, {}, &Lane::covered);
-  if (last == lanes_.end() || last->covered >= horizon_) return std::nullopt;
-  return static_cast<ShardId>(first_shard_ + (last - lanes_.begin()));
+  const auto last = std::ranges::min_element(strands_, {}, &Strand::covered);
+  if (last == strands_.end() || last->covered >= horizon_) return std::nullopt;
+  return static_cast<ShardId>(first_shard_ + (last - strands_.begin()));
 }
 
 ScanStream::Rank ScanStream::covered_by_all() const {
   const std::optional<ShardId> last = awaited();
-  return last ? std::max(position_, lanes_[*last - first_shard_].covered) : horizon_;
+  return last ? std::max(position_, strands_[*last - first_shard_].covered) : horizon_;
 }
 
 // Numbers are dense, so the next one needs no word from the other shards, which may as well be down. Only a
@@ -192,8 +194,8 @@ uint32_t ScanStream::take(Buffer& page, uint64_t span, uint32_t most_records, si
 uint32_t ScanStream::take_seq_range(Buffer& page, Rank end, uint32_t most_records, size_t full_bytes) {
   const ShardId shard = heads_.top().second;
   heads_.pop();
-  Lane& lane = lane_of(shard);
-  const Bytes items = Bytes(lane.answers.front()).substr(lane.offset);
+  Strand& strand = strand_of(shard);
+  const Bytes items = Bytes(strand.answers.front()).substr(strand.offset);
   size_t size_bytes = 0;
   uint32_t records = 0;
   Item item;
@@ -207,12 +209,12 @@ uint32_t ScanStream::take_seq_range(Buffer& page, Rank end, uint32_t most_record
   page.append(items.substr(0, size_bytes));
   // Two shards have given one number, which no sound replica does. The first one's record stands.
   if (records == 0) size_bytes = kItemHeaderBytes + item.record.bytes.size();
-  lane.offset += size_bytes;
+  strand.offset += size_bytes;
   if (size_bytes == items.size()) {
-    held_bytes_ -= std::exchange(lane.offset, 0);
-    lane.answers.pop_front();
+    held_bytes_ -= std::exchange(strand.offset, 0);
+    strand.answers.pop_front();
   }
-  if (!lane.answers.empty()) push_head(shard);
+  if (!strand.answers.empty()) push_head(shard);
   return records;
 }
 

@@ -35,7 +35,7 @@ class ScanStream {
   ScanStream(Selection selection, SeqNum from, ShardId shards, size_t usual_item_bytes);
 
   // What it takes for each shard.
-  static constexpr size_t lane_bytes() { return sizeof(Lane); }
+  static constexpr size_t strand_bytes() { return sizeof(Strand); }
 
   const Selection& selection() const { return selection_; }
   SeqNum position() const { return position_of(position_); }
@@ -76,7 +76,7 @@ class ScanStream {
   // rank of the last record behind it.
   using Rank = uint64_t;
 
-  struct Lane {
+  struct Strand {
     bool is_asked() const { return limit_bytes > 0; }
 
     Rank covered = 0;  // All of the shard's records up to here have come.
@@ -100,8 +100,8 @@ class ScanStream {
   Rank rank_of(SeqNum position) const;
   SeqNum position_of(Rank rank) const;
   Rank rank_of_record(SeqNum seq) const { return rank_of(selection_.backward ? seq - 1 : seq); }
-  Lane& lane_of(ShardId shard) { return lanes_.at(shard - first_shard_); }
-  uint32_t limit_for(const Lane& lane) const;
+  Strand& strand_of(ShardId shard) { return strands_.at(shard - first_shard_); }
+  uint32_t limit_for(const Strand& strand) const;
   bool are_in_order(Bytes items, Rank after, Rank upto) const;
   void push_head(ShardId shard);
   Rank covered_by_all() const;
@@ -115,8 +115,8 @@ class ScanStream {
   Rank position_;
   Rank horizon_;
   SeqNum trimmed_before_;
-  std::vector<Lane> lanes_;
-  std::priority_queue<Head, std::vector<Head>, std::greater<>> heads_;  // Each lane's next record.
+  std::vector<Strand> strands_;
+  std::priority_queue<Head, std::vector<Head>, std::greater<>> heads_;  // Each strand's next record.
   size_t planned_bytes_ = 0;
   size_t held_bytes_ = 0;
   size_t taken_bytes_ = 0;

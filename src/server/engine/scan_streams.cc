@@ -42,7 +42,7 @@ size_t ScanStreams::bytes_for(const Selection& selection, SeqNum low) const {
   size_t size_bytes = 0;
   for (ShardId shard = selection.share.first_shard(shards), end = selection.share.end_shard(shards);
        shard < end; ++shard)
-    size_bytes += ScanStream::lane_bytes() + (context_.seq_ranges.last_seq(shard) > low ? kFetchBytes : 0);
+    size_bytes += ScanStream::strand_bytes() + (context_.seq_ranges.last_seq(shard) > low ? kFetchBytes : 0);
   return size_bytes;
 }
 

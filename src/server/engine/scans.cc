@@ -21,7 +21,7 @@ Scans::Scans(const Context& context, RollCall& roll_call, size_t ahead_bytes)
       roll_call_(roll_call),
       slots_(Pool::kScans, 0),
       streams_(context, ahead_bytes),
-      fencing_(context.feed) {}
+      barrier_queue_(context.feed) {}
 
 void Scans::start(Caller caller, const wire::Scan& request) {
   Query query;
@@ -35,10 +35,10 @@ void Scans::start(Caller caller, const wire::Scan& request) {
           .selection = {request.read.backward, std::string(request.prefix), request.share, request.batches}};
   context_.clients.track(scan.caller, scan.token);
   slots_.set_timer(scan, caller.deadline);
-  if (query.needs_fence(context_)) return fencing_.add(scan.token);
+  if (query.needs_barrier(context_)) return barrier_queue_.add(scan.token);
   if (!query.must_hear_of_erasures()) return pin(scan);
-  const FenceTicket ticket = context_.feed.request_fence();
-  fencing_.add(scan.token, ticket);
+  const BarrierTicket ticket = context_.feed.request_barrier();
+  barrier_queue_.add(scan.token, ticket);
   scan.round = roll_call_.join(ticket, caller.deadline);
 }
 
@@ -49,10 +49,10 @@ void Scans::on_roll_call() {
 }
 
 void Scans::pin(Scan& scan) {
-  if (scan.stage != Stage::kFencing) return;
+  if (scan.stage != Stage::kAwaitsBarrier) return;
   const SeqNum tail = context_.state().tail();
-  scan.query.pin(tail, context_.feed.fenced_tail()) ? begin_or_wait(scan)
-                                                    : refuse(scan, scan.query.beyond(tail));
+  scan.query.pin(tail, context_.feed.barrier_tail()) ? begin_or_wait(scan)
+                                                     : refuse(scan, scan.query.beyond(tail));
 }
 
 void Scans::begin_or_wait(Scan& scan) {
@@ -204,7 +204,7 @@ void Scans::on_timer(Scan& scan) {
   if (scan.stage == Stage::kWaiting) return begin(scan);
   if (context_.env.now < scan.caller.deadline)
     return scan.caller.large_page && meets_silence(scan) ? yield_permit(scan) : advance(scan);
-  std::string awaited = scan.stage == Stage::kFencing ? "the sequencers" : "other large reads";
+  std::string awaited = scan.stage == Stage::kAwaitsBarrier ? "the sequencers" : "other large reads";
   if (scan.stage == Stage::kFetching) {
     if (const auto shard = streams_.at(scan.stream).awaited()) awaited = text("shard ", *shard);
   }
@@ -232,7 +232,7 @@ void Scans::poll() {
     }
   }
   if (vigil_.has_lost_touch()) refuse_sleepers();
-  fencing_.drain(slots_, [&](Scan& scan) { pin(scan); });
+  barrier_queue_.drain(slots_, [&](Scan& scan) { pin(scan); });
   streams_.poll(answered_);
   for (const Token token : answered_) {
     if (Scan* scan = slots_.find(token); scan != nullptr && scan->stage == Stage::kFetching) advance(*scan);

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/wire/scan.h"
-#include "server/engine/fence_queue.h"
+#include "server/engine/barrier_queue.h"
 #include "server/engine/query.h"
 #include "server/engine/roll_call.h"
 #include "server/engine/scan_streams.h"
@@ -28,7 +28,7 @@ class Scans {
   void describe(Health& health) const;
 
  private:
-  enum class Stage : uint8_t { kFencing, kWaiting, kWantsPermit, kFetching };
+  enum class Stage : uint8_t { kAwaitsBarrier, kWaiting, kWantsPermit, kFetching };
 
   struct Scan {
     Token token = 0;
@@ -36,7 +36,7 @@ class Scans {
     Query query;
     Selection selection;
     Stage stage{};
-    RollCall::Round round = 0;  // Only if it needs its fence for nothing but erasures.
+    RollCall::Round round = 0;  // Only if it needs its barrier for nothing but erasures.
     SeqNum snapshot;
     SeqNum end;  // The position at which the range ends.
     Token stream = 0;
@@ -71,7 +71,7 @@ class Scans {
   RollCall& roll_call_;
   Slots<Scan> slots_;
   ScanStreams streams_;
-  FenceQueue fencing_;
+  BarrierQueue barrier_queue_;
   Vigil vigil_{context_};
   std::vector<Token> waiting_;
   SeqNum woken_at_;

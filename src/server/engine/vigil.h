@@ -1,5 +1,5 @@
 // A blocking read asks nothing while it sleeps, so on an engine that is cut off it would sleep through the
-// records that others acknowledge. This takes a fence now and then, to show that the engine would hear of
+// records that others acknowledge. This takes a barrier now and then, to show that the engine would hear of
 // them.
 #pragma once
 
@@ -22,11 +22,11 @@ class Vigil {
     if (look_at_ == kNever) look_at_ = now + kPeriod;
     if (now < look_at_) return false;
     look_at_ = now + kPeriod;
-    if (ticket_ > context_.feed.fenced()) {
+    if (ticket_ > context_.feed.passed_barrier()) {
       const bool hears = now - context_.feed.upstream().served_at() < kPeriod;
       return ++vain_looks_ >= (hears ? kMostVainLooksWhileItHears : kMostVainLooks);
     }
-    ticket_ = context_.feed.request_fence();
+    ticket_ = context_.feed.request_barrier();
     vain_looks_ = 0;
     return false;
   }
@@ -37,11 +37,11 @@ class Vigil {
   static constexpr Duration kPeriod = 1s;
   // Longer than an election. Looks are counted, and not time, since the engine itself may have been paused.
   static constexpr uint32_t kMostVainLooks = 2;
-  // While a publisher serves it, new records wake its reads, and the fence may only have a slow way.
+  // While a publisher serves it, new records wake its reads, and the barrier may only have a slow way.
   static constexpr uint32_t kMostVainLooksWhileItHears = 10;
 
   Context context_;
-  FenceTicket ticket_;
+  BarrierTicket ticket_;
   Time look_at_ = kNever;
   uint32_t vain_looks_ = 0;
 };

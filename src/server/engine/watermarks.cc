@@ -41,7 +41,7 @@ void Watermarks::judge(Address client, Watermark& watermark) {
   } else if (state.incarnations().knows(watermark.incarnation)) {
     declare_lost(client);
   } else if (!in_doubt_.contains(client)) {
-    in_doubt_[client] = feed_.request_fence();
+    in_doubt_[client] = feed_.request_barrier();
     turn_away_(client, behind());
   }
 }
@@ -74,7 +74,7 @@ void Watermarks::poll() {
   CHECK(incarnation_ == feed_.state().incarnations().current());
   for (auto next = in_doubt_.begin(); next != in_doubt_.end();) {
     const auto [client, ticket] = *next++;
-    if (ticket <= feed_.fenced()) declare_lost(client);
+    if (ticket <= feed_.passed_barrier()) declare_lost(client);
   }
 }
 

@@ -52,9 +52,9 @@ class Watermarks {
   IncarnationId incarnation_{};
   uint64_t name_ = 0;  // A cluster gets it with the entry after its founding.
   std::map<Address, Watermark> watermarks_;
-  // Clients that name an incarnation which this engine doesn't know. That fence will show whether it is only
-  // behind.
-  std::map<Address, FenceTicket> in_doubt_;
+  // Clients that name an incarnation which this engine doesn't know. That barrier will show whether it is
+  // only behind.
+  std::map<Address, BarrierTicket> in_doubt_;
   std::set<Address> lost_;  // What they have seen is no longer in the log.
 };
 

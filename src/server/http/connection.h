@@ -7,7 +7,7 @@
 #include "server/http/arrival.h"
 #include "server/http/budget.h"
 #include "server/http/exchange.h"
-#include "server/http/slow_lane.h"
+#include "server/http/slow_queue.h"
 
 namespace metalog::http {
 
@@ -22,7 +22,7 @@ struct Budgets {
   Budget call_bytes;
   Budget owed_bytes;        // For the answer to a call that has taken effect, once that is full.
   Budget stranger_bytes;    // Held before a token is shown, or for what needs none.
-  SlowLane strangers;       // Connections whose last request had no valid token wait here for their next.
+  SlowQueue strangers;      // Connections whose last request had no valid token wait here for their next.
   size_t many_connections;  // Fewer can't run out of files, even with a session each.
   // A connection whose descriptor is this high uses one of those that the node needs for itself.
   const uint64_t first_reserved_file;

@@ -67,9 +67,9 @@ void transact(ObjectHost& host, Exchange& exchange) {
 
 void commit(ObjectHost& host, Exchange& exchange) {
   QueryString& query = exchange.query;
-  std::optional<Turn> turn = Turn::parse(query.take_needed("turn"));
+  std::optional<KeyTurn> turn = KeyTurn::parse(query.take_needed("turn"));
   if (!turn) query.fail("the parameter turn must be the one that the turn gave");
-  Commit commit{take_keys(query), take_version(query), std::move(turn).value_or(Turn())};
+  Commit commit{take_keys(query), take_version(query), std::move(turn).value_or(KeyTurn())};
   const bool stays = commit.keys.size() != 1 || commit.turn.reservation == 0 ||
                      host.objects().awaits(exchange.token, commit);
   const Forwarding how{stays ? "" : commit.keys[0], stays, true};

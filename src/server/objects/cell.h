@@ -10,18 +10,18 @@
 
 namespace metalog::objects {
 
-struct Mark {
+struct CommitMark {
   std::string home;
   std::string id;  // Or that of a tombstone.
 };
 
 struct Snapshot {
-  uint64_t tail = 0;           // Of the log.
-  uint64_t last = 0;           // The condition for a change.
-  uint64_t seq = 0;            // Of the record that has the value.
-  uint64_t changed = 0;        // The last record that may have changed the value.
-  std::string value;           // Empty if there is none.
-  std::vector<Mark> marks;     // Those that follow that record.
+  uint64_t tail = 0;              // Of the log.
+  uint64_t last = 0;              // The condition for a change.
+  uint64_t seq = 0;               // Of the record that has the value.
+  uint64_t changed = 0;           // The last record that may have changed the value.
+  std::string value;              // Empty if there is none.
+  std::vector<CommitMark> marks;  // Those that follow that record.
   bool is_lost = false;        // The value was erased, or released and trimmed. `last` may then be too high.
   Milliseconds courtesy{};     // How long the last record asks writers to give way, if it does.
   bool has_other_use = false;  // It has no value, and records that aren't this object's.

@@ -118,8 +118,8 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
   if (holder == nullptr) return false;
   // With 16 digits, the SDKs would parse the whole answer again, in search of numbers that a double can't
   // hold.
-  const uint64_t drawn = (world_.timers.random.next() >> 15 | 1) & ~Turn::kShared;
-  turn_ = Turn{operations.size() > 1 ? drawn | Turn::kShared : drawn, {key.last}, since};
+  const uint64_t drawn = (world_.timers.random.next() >> 15 | 1) & ~KeyTurn::kShared;
+  turn_ = KeyTurn{operations.size() > 1 ? drawn | KeyTurn::kShared : drawn, {key.last}, since};
   holder->call->answer(answer_with_turn(*turn_, holder->call->date, {&key, 1}, operations));
   return true;
 }

@@ -25,7 +25,7 @@ class Key final : public Object {
   Key(World& world, std::string key) : Object(world), cell_(world, kStateKind, std::move(key)) {}
 
   void apply(Apply apply, CallPtr call);
-  bool awaits(const Turn& turn) const { return turn_ == turn; }
+  bool awaits(const KeyTurn& turn) const { return turn_ == turn; }
   // Each is for a turn that it awaits. After `abandon_turn`, every caller runs only its own operation.
   void commit(Commit commit, CallPtr call);
   void abandon_turn();
@@ -60,8 +60,8 @@ class Key final : public Object {
   // IDs against its waiters. So a search that reached the former needn't be repeated.
   uint64_t others_last_ = 0;
   uint64_t own_last_ = 0;
-  unsigned losses_ = 0;       // In a row.
-  std::optional<Turn> turn_;  // Until it is committed or abandoned.
+  unsigned losses_ = 0;          // In a row.
+  std::optional<KeyTurn> turn_;  // Until it is committed or abandoned.
   bool is_overtaken_ = false;
   Commit commit_;
   CallPtr committer_;

@@ -34,8 +34,8 @@ Operation operation_in(Bytes object) {
 
 }  // namespace
 
-std::optional<Turn> Turn::parse(Bytes text) {
-  Turn turn;
+std::optional<KeyTurn> KeyTurn::parse(Bytes text) {
+  KeyTurn turn;
   const char* at = text.begin();
   // Each number has just one spelling.
   const auto take = [&](uint64_t& number) {
@@ -55,7 +55,7 @@ std::optional<Turn> Turn::parse(Bytes text) {
   return is_sound && at == text.end() ? std::optional(std::move(turn)) : std::nullopt;
 }
 
-std::string Turn::text() const {
+std::string KeyTurn::text() const {
   std::string out = since ? joined(reservation, ".", *since) : joined(reservation);
   for (const uint64_t last : lasts) append_all(out, {"-", last});
   return out;
@@ -98,7 +98,7 @@ Reply<KeyState> state_in(const Cell& cell, const Snapshot& snapshot) {
                 state_of(offered["version"], offered["state"]),
                 offered["stamp"].text()};
     // The key may have lost an earlier offer to a trim, and that one's mark may still come.
-    const auto commits = [&](const Mark& mark) {
+    const auto commits = [&](const CommitMark& mark) {
       return mark.home == offer.mark.home && (mark.id == offer.mark.id || mark.id == kErasedId);
     };
     if (std::ranges::any_of(snapshot.marks, commits)) {
@@ -188,7 +188,7 @@ Error failure_of(const Commit& commit, const Error& error, uint64_t last) {
   if (has_lost_race(error, last)) return conflict("a key has changed since the turn began");
   const bool may_be_anothers =
       error.code == kIdReused || error.code == kTrimmed || error.code == kInvalid || error.code == kTooLarge;
-  if ((commit.turn.reservation & Turn::kShared) != 0 && may_be_anothers)
+  if ((commit.turn.reservation & KeyTurn::kShared) != 0 && may_be_anothers)
     return conflict("one of the turn's operations is refused: " + error.message);
   return error;
 }
@@ -205,13 +205,13 @@ std::optional<Error> refuse_older(uint64_t version, const KeyState& key) {
 }
 
 void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& operation) {
-  Turn turn{.since = call.date.since};
+  KeyTurn turn{.since = call.date.since};
   for (const KeyState& key : keys) turn.lasts.push_back(key.last);
   const Operation* own = &operation;
   if (!call.has_ended()) call.answer(answer_with_turn(turn, call.date, keys, {&own, 1}));
 }
 
-Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,
+Answer answer_with_turn(const KeyTurn& turn, const CallDate& date, std::span<const KeyState> keys,
                         std::span<const Operation* const> operations) {
   size_t likely_bytes = 160;
   for (const KeyState& key : keys) likely_bytes += key.key.size() + key.state.json.size();

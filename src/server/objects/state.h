@@ -12,7 +12,7 @@ struct State {
 
 // A transaction's new state for a key other than its home. It counts once its mark follows.
 struct Offer {
-  Mark mark;
+  CommitMark mark;
   uint64_t home_last = 0;  // The condition of its commit.
   State state;
   std::string stamp{};  // As in aborting.h.
@@ -39,12 +39,12 @@ struct Search {
 };
 
 // Says which states a commit was made of.
-struct Turn {
+struct KeyTurn {
   // The bit of a reservation which says that the turn has other callers' operations.
   static constexpr uint64_t kShared = 2;
 
-  static std::optional<Turn> parse(Bytes text);
-  bool operator==(const Turn&) const = default;
+  static std::optional<KeyTurn> parse(Bytes text);
+  bool operator==(const KeyTurn&) const = default;
   std::string text() const;
 
   uint64_t reservation = 0;  // Unless it is zero, an engine keeps the key's other callers waiting for it.
@@ -59,7 +59,7 @@ struct Commit {
 
   std::vector<std::string> keys;
   uint64_t version = 0;
-  Turn turn;
+  KeyTurn turn;
   // Both are empty if the reducer has failed. The commit then only confirms that the turn's states were
   // current.
   std::vector<std::string> states{};
@@ -89,7 +89,7 @@ Reply<Answer> answer_to_repeat(Bytes op, const Operation& applied);
 std::optional<Error> refuse_older(uint64_t version, const KeyState& key);
 // Nobody waits for its commit.
 void give_own_turn(Call& call, std::span<const KeyState> keys, const Operation& operation);
-Answer answer_with_turn(const Turn& turn, const CallDate& date, std::span<const KeyState> keys,
+Answer answer_with_turn(const KeyTurn& turn, const CallDate& date, std::span<const KeyState> keys,
                         std::span<const Operation* const> operations);
 // Adds the member "states".
 void append_states(std::string& out, std::span<const KeyState> keys);

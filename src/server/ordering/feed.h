@@ -1,5 +1,5 @@
 // Follows the metalog for an engine, a storage loop or a relay. It finds the leading sequencer or a relay,
-// applies committed entries in order, gathers hints and gets fences. It halts the node if the hash chain
+// applies committed entries in order, gathers hints and gets barriers. It halts the node if the hash chain
 // breaks, and introduces every member to the Env.
 #pragma once
 
@@ -9,8 +9,8 @@
 #include "common/actor/env.h"
 #include "common/wire/feed.h"
 #include "server/ordering/applier.h"
+#include "server/ordering/barriers.h"
 #include "server/ordering/connectivity.h"
-#include "server/ordering/fences.h"
 #include "server/ordering/hints.h"
 #include "server/ordering/state.h"
 #include "server/ordering/upstream.h"
@@ -68,15 +68,18 @@ class Feed : Applier::Listener {
   // Subscribes to the shard's fingerprints, for so long from now.
   void want_tags(ShardId shard, Duration lease) { upstream_.want_tags(shard, lease); }
 
-  // Once fenced() reaches the ticket, the State has every entry that anyone had applied at this call.
-  // No fence passes before the State may serve, and none of an engine while a handover has stopped the log.
-  FenceTicket request_fence() { return fences_.request(); }
-  FenceTicket fenced() const { return fenced_; }
-  // No one had seen a later sequence number when fenced() was requested. At most the State's tail.
-  SeqNum fenced_tail() const { return fenced_tail_; }
+  // Once passed_barrier() reaches the ticket, the State has every entry that anyone had applied at this call.
+  // No barrier passes before the State may serve, and none of an engine while a handover has stopped the log.
+  BarrierTicket request_barrier() { return barriers_.request(); }
+  BarrierTicket passed_barrier() const { return passed_barrier_; }
+  // No one had seen a later sequence number when the last barrier that passed was requested. At most the
+  // State's tail.
+  SeqNum barrier_tail() const { return barrier_tail_; }
   // The same for a ticket that has passed, or if that was long ago for a later one.
-  SeqNum fenced_tail(FenceTicket ticket) const { return fenced_tails_[ticket.value % fenced_tails_.size()]; }
-  uint64_t fence_rounds() const { return fences_.rounds_begun(); }
+  SeqNum barrier_tail(BarrierTicket ticket) const {
+    return barrier_tails_[ticket.value % barrier_tails_.size()];
+  }
+  uint64_t barrier_rounds() const { return barriers_.rounds_begun(); }
 
   // Toward the leading sequencer. Any of these may be lost.
   // The `way` is the leader or a relay. A `heartbeat` also takes a second way, so that a lost relay or hub
@@ -96,8 +99,8 @@ class Feed : Applier::Listener {
   void jumped() override;
   bool believes(Address publisher, IncarnationId incarnation) const;
   void on_update(Address from, const wire::Update& update);
-  void on_fence_reply(Address from, wire::FenceReply reply);
-  void pass_fences();
+  void on_barrier_reply(Address from, wire::BarrierReply reply);
+  void pass_barriers();
   void notice_members();
   bool notice_upstream();
 
@@ -107,15 +110,15 @@ class Feed : Applier::Listener {
   Applier applier_;
   Hints hints_;
   Upstream upstream_;
-  Fences fences_;
+  Barriers barriers_;
   Connectivity connectivity_;
   MetaIndex members_index_;
 
-  std::deque<Fence> unapplied_;  // By ticket. They wait for their entries.
-  FenceTicket fenced_;
-  SeqNum fenced_tail_;
-  // A read that is judged by a later fence than its own fetches again, so this must outlast a slow fetch.
-  std::array<SeqNum, 2048> fenced_tails_{};
+  std::deque<Barrier> unapplied_;  // By ticket. They wait for their entries.
+  BarrierTicket passed_barrier_;
+  SeqNum barrier_tail_;
+  // A read that is judged by a later barrier than its own fetches again, so this must outlast a slow fetch.
+  std::array<SeqNum, 2048> barrier_tails_{};
 
   Time next_report_;
   Buffer unsent_hints_;

@@ -168,7 +168,7 @@ class State {
   const ReportReceipts& receipts() const { return receipts_; }
 
   // Whether some shard has had a primary since the founding or the last restore. Sequencers that have all
-  // lost their disks found a second metalog. Until storage nodes have accepted it, a fence could pass a log
+  // lost their disks found a second metalog. Until storage nodes have accepted it, a barrier could pass a log
   // that has records off as empty. After a restore, it could miss what the hosts carry.
   bool in_use() const {
     return std::ranges::any_of(shards_,

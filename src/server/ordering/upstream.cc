@@ -168,12 +168,12 @@ void Upstream::on_update(Address from, const wire::Update& update) {
   overdue_probes_ = 0;
 }
 
-void Upstream::on_fence_from(Address relay, Duration took, bool is_first) {
+void Upstream::on_barrier_from(Address relay, Duration took, bool is_first) {
   if (relay == current_ || rank_of(relay) == relays_.size() || shuns_relay()) return;
   // The late answers to its trials would lead it away from the quick relay that it has found.
   if (took > kSlowWay && !is_first) return;
   const bool trusted = !env_.peers.suspects(relay);
-  // Between two suspects, it would otherwise move with every fence.
+  // Between two suspects, it would otherwise move with every barrier.
   const bool may_move = trusted || env_.now - moved_at_ >= env_.tuning.probation;
   if (!connected() || !through_relay() || is_slow() || (may_move && env_.peers.suspects(current_)) ||
       (trusted && rank_of(relay) < rank_of(current_)))
@@ -218,7 +218,7 @@ void Upstream::take_spare_from(size_t rank) {
   }
 }
 
-void Upstream::on_late_fence() {
+void Upstream::on_late_barrier() {
   if (spare_ == Address()) return;
   to_test_.push_back(spare_);
   if (spare_silent_at_ == kNever) probe_spare();  // It may be gone too, as when a zone is lost.
@@ -306,7 +306,7 @@ void Upstream::probe() {
   const bool moved = std::exchange(newest_at_probe_, newest_) != newest_;
   if (wants_sequencers()) tell_sequencers(true);
   if (overdue && through_relay() && connected() && env_.now < renew_at_ && !probe_now_) {
-    to_test_.push_back(current_);  // If that fence is late too, the spare is asked.
+    to_test_.push_back(current_);  // If that barrier is late too, the spare is asked.
   } else {
     // Most moves are for a hiccup, and the way through another rack's relay is longer.
     const Duration displaced_for = rank_of(current_) > 0 ? env_.now - moved_at_ : wire::kKeepaliveInterval;

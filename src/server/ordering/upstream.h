@@ -1,8 +1,8 @@
-// Chooses whom a Feed listens to and asks for fences: the leading sequencer or, if the cluster has any, a
+// Chooses whom a Feed listens to and asks for barriers: the leading sequencer or, if the cluster has any, a
 // relay. A relay chooses among its hubs in the Tree, if it has any. A wrong choice only costs time.
 //
-// A fence tests the whole way to the sequencers, so relays are judged by their fences alone. The node moves
-// when another relay has just given one, and either ranks higher or has left the present one behind.
+// A barrier tests the whole way to the sequencers, so relays are judged by their barriers alone. The node
+// moves when another relay has just given one, and either ranks higher or has left the present one behind.
 #pragma once
 
 #include <functional>
@@ -30,8 +30,8 @@ class Upstream {
   void on_update(Address from, const wire::Update& update);
   void on_load(Address relay, uint32_t engines);
   // `is_first` says that this reply completed its round.
-  void on_fence_from(Address relay, Duration took, bool is_first);
-  void on_late_fence();
+  void on_barrier_from(Address relay, Duration took, bool is_first);
+  void on_late_barrier();
   void lost(Address peer);
   // An entry should come soon. If none does, the other publishers are asked.
   void expect_entry() { expecting_since_ = std::min(expecting_since_, env_.now); }
@@ -65,7 +65,7 @@ class Upstream {
   bool asks_sequencers() const { return subscribed_to_sequencers_; }
   // True once after each change of publisher or leader.
   bool take_change() { return std::exchange(changed_, false); }
-  // Relays that should be asked for a fence now, though no read may need one. The asker empties it.
+  // Relays that should be asked for a barrier now, though no read may need one. The asker empties it.
   std::vector<Address>& to_test() { return to_test_; }
 
  private:

@@ -80,9 +80,9 @@ void Forwarder::on_replies(Address from, const Message& message) {
 }
 
 void Forwarder::on_fetch(const wire::Fetch& fetch) {
-  if (fetch.min_through == wire::kThroughNextFence) {
+  if (fetch.min_through == wire::kThroughNextBarrier) {
     if (waiting_.size() == kMaxWaitingFetches) waiting_.pop_front();
-    waiting_.push_back({feed_.request_fence(), fetch, std::string(fetch.id)});
+    waiting_.push_back({feed_.request_barrier(), fetch, std::string(fetch.id)});
   } else if (merger_.join(fetch, env_.now)) {
     ++merged_;
   } else {
@@ -107,9 +107,9 @@ void Forwarder::pass_forward(Address from, const wire::Forward& forward) {
   env_.send(next, forward);
 }
 
-// The tail is the one that the relay's fences give the engines in this turn.
+// The tail is the one that the relay's barriers give the engines in this turn.
 void Forwarder::poll() {
-  for (; !waiting_.empty() && waiting_.front().ticket <= feed_.fenced(); waiting_.pop_front()) {
+  for (; !waiting_.empty() && waiting_.front().ticket <= feed_.passed_barrier(); waiting_.pop_front()) {
     wire::Fetch& fetch = waiting_.front().fetch;
     fetch.id = Bytes(waiting_.front().id);
     fetch.min_through = feed_.state().tail();

@@ -26,7 +26,7 @@ class Forwarder {
 
  private:
   struct WaitingFetch {
-    FenceTicket ticket;
+    BarrierTicket ticket;
     wire::Fetch fetch;
     std::string id;
   };
@@ -47,7 +47,7 @@ class Forwarder {
   FetchMerger merger_;
   GatewayWatch gateways_{env_};
   LargeRequests large_{env_};
-  std::deque<WaitingFetch> waiting_;                      // For a fence.
+  std::deque<WaitingFetch> waiting_;                      // For a barrier.
   boost::unordered_flat_map<Address, Time> answered_at_;  // By storage loop.
   uint64_t passed_ = 0;
   uint64_t forwarded_ = 0;

@@ -17,7 +17,7 @@
 namespace metalog::relay {
 namespace {
 
-constexpr size_t kMaxWaitingFences = 1 << 16;
+constexpr size_t kMaxWaitingBarriers = 1 << 16;
 
 class Relay final : public Actor, Feed::Listener {
  public:
@@ -78,8 +78,8 @@ class Relay final : public Actor, Feed::Listener {
             hints && hints->incarnation == feed_.state().incarnations().current_in_short())
           publisher_.add_hints(hints->hint_batches);
         return;
-      case wire::FenceRequest::kType:
-        if (const auto request = message.as<wire::FenceRequest>()) await_fence(from, *request);
+      case wire::BarrierRequest::kType:
+        if (const auto request = message.as<wire::BarrierRequest>()) await_barrier(from, *request);
         return;
       case wire::Subscribe::kType:
         if (const auto request = message.as<wire::Subscribe>()) on_subscribe(from, *request);
@@ -91,7 +91,7 @@ class Relay final : public Actor, Feed::Listener {
 
   Time poll() override {
     forwarder_.poll();
-    // A hub's fence may come before the update that names the leader.
+    // A hub's barrier may come before the update that names the leader.
     if (works() && feed_.upstream().term() != Term()) {
       publisher_.serve(feed_.upstream().term(), feed_.upstream().leader());
     } else {
@@ -99,7 +99,7 @@ class Relay final : public Actor, Feed::Listener {
     }
     publisher_.ask_for_tags(feed_.tags_wanted());
     const Time next = publisher_.poll();
-    answer_fences();
+    answer_barriers();
     return std::min(next, feed_.poll());
   }
 
@@ -130,15 +130,15 @@ class Relay final : public Actor, Feed::Listener {
     health.gauge("relay_metalog_index", "The last metalog entry that it has applied.",
                  feed_.state().index().value);
     forwarder_.describe(health);
-    health.counter("relay_fence_requests_total", "Fences that engines asked for.", fence_requests_);
-    health.counter("relay_fence_rounds_total", "Fence rounds begun for them.", feed_.fence_rounds());
+    health.counter("relay_fence_requests_total", "Barriers that engines asked for.", barrier_requests_);
+    health.counter("relay_fence_rounds_total", "Barrier rounds begun for them.", feed_.barrier_rounds());
   }
 
  private:
-  struct WaitingFence {
-    FenceTicket ticket;
+  struct WaitingBarrier {
+    BarrierTicket ticket;
     Address engine{};
-    wire::FenceRequest request;
+    wire::BarrierRequest request;
   };
 
   // If not, it stops serving, so that its engines look for another way.
@@ -158,18 +158,18 @@ class Relay final : public Actor, Feed::Listener {
   }
 
   // The ticket is of a round that begins after this request arrived, and so after the engine's reads began.
-  void await_fence(Address engine, const wire::FenceRequest& request) {
-    ++fence_requests_;
+  void await_barrier(Address engine, const wire::BarrierRequest& request) {
+    ++barrier_requests_;
     if (!feed_.reaches_storage()) return;  // An answer would bring the engine back.
-    if (fences_.size() == kMaxWaitingFences) fences_.pop_front();
-    fences_.push_back({feed_.request_fence(), engine, request});
+    if (barriers_.size() == kMaxWaitingBarriers) barriers_.pop_front();
+    barriers_.push_back({feed_.request_barrier(), engine, request});
   }
 
-  void answer_fences() {
-    for (; !fences_.empty() && fences_.front().ticket <= feed_.fenced(); fences_.pop_front()) {
-      const WaitingFence& fence = fences_.front();
-      env_.send(fence.engine, wire::whole_fence(fence.request, feed_.state().index(),
-                                                feed_.state().incarnations().current()));
+  void answer_barriers() {
+    for (; !barriers_.empty() && barriers_.front().ticket <= feed_.passed_barrier(); barriers_.pop_front()) {
+      const WaitingBarrier& barrier = barriers_.front();
+      env_.send(barrier.engine, wire::whole_barrier(barrier.request, feed_.state().index(),
+                                                    feed_.state().incarnations().current()));
     }
   }
 
@@ -178,9 +178,9 @@ class Relay final : public Actor, Feed::Listener {
   Publisher publisher_;
   Forwarder forwarder_{env_, feed_};
   CommandProxy commands_{env_, feed_.upstream()};
-  std::deque<WaitingFence> fences_;
+  std::deque<WaitingBarrier> barriers_;
   boost::unordered_flat_set<Address> reporters_;
-  uint64_t fence_requests_ = 0;
+  uint64_t barrier_requests_ = 0;
 };
 
 }  // namespace

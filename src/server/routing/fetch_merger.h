@@ -1,5 +1,5 @@
 // Lets those who ask a replica the same thing in one turn share one fetch. That is always safe: an answer
-// says how far it holds, and each read judges it against its own fence.
+// says how far it holds, and each read judges it against its own barrier.
 #pragma once
 
 #include <array>

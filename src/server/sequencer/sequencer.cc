@@ -11,7 +11,7 @@
 #include "server/sequencer/health/presence.h"
 #include "server/sequencer/health/sightings.h"
 #include "server/sequencer/leader.h"
-#include "server/sequencer/whole_fences.h"
+#include "server/sequencer/whole_barriers.h"
 
 namespace metalog {
 namespace {
@@ -45,10 +45,10 @@ class Sequencer final : public Actor {
     if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage) raft_.on_seeker(from);
     if (message.type == wire::Subscribe::kType && !raft_.serving())
       env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader(), raft_.obstacle()});
-    if (answer_probe(env_, log_.committed(), from, message) || whole_fences_.receive(from, message)) return;
-    if (const auto request = message.as<wire::FenceRequest>()) {
-      ++fences_;
-      env_.send(from, raft_.fence(*request));
+    if (answer_probe(env_, log_.committed(), from, message) || whole_barriers_.receive(from, message)) return;
+    if (const auto request = message.as<wire::BarrierRequest>()) {
+      ++barriers_;
+      env_.send(from, raft_.barrier(*request));
     } else if (message.type == PolicyRequest::kType && role_of(from) == Role::kSequencer) {
       env_.send(from, PolicyReply{env_.boot, options_.policy});
       env_.send(from, WindowReply{env_.boot, options_.id_window});
@@ -74,7 +74,7 @@ class Sequencer final : public Actor {
     seekers_.poll(raft_.sequencers());
     if (const wire::Presence* own = presence_.poll(); own != nullptr && leader_)
       leader_->receive(env_.self, {wire::Presence::kType, encoded(*own)});
-    whole_fences_.poll();
+    whole_barriers_.poll();
     const Time carrier_due = carrier_->poll(log_.committed(), *owner_);
     const Time leader_due = leader_ ? leader_->poll() : kNever;
     const Time watch_due = leader_watch_.poll();
@@ -134,7 +134,7 @@ class Sequencer final : public Actor {
     health.gauge("sequencer_subscribers", "Loops that follow the metalog from here.",
                  publisher_.subscribers());
     health.counter("sequencer_cuts_total", "Cuts committed.", cuts_);
-    health.counter("sequencer_fences_total", "Fence requests answered.", fences_);
+    health.counter("sequencer_fences_total", "Barrier requests answered.", barriers_);
     if (leader_) leader_->describe(health);
   }
 
@@ -204,7 +204,7 @@ class Sequencer final : public Actor {
   Publisher publisher_;
   raft::Raft raft_;
   LeaderWatch leader_watch_{env_, clock_, raft_};
-  WholeFences whole_fences_{env_, raft_};
+  WholeBarriers whole_barriers_{env_, raft_};
   SeekerCount seekers_{env_};
   SequencerPresence presence_{env_, clock_, raft_, options_};
   Sightings sightings_{clock_, log_.committed(), env_.self, options_.members};
@@ -213,7 +213,7 @@ class Sequencer final : public Actor {
   Time hand_over_by_ = kNever;
   entry::Cut cut_;
   uint64_t cuts_ = 0;
-  uint64_t fences_ = 0;
+  uint64_t barriers_ = 0;
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The sequencer role: replicates the metalog, makes cuts, starts epochs and answers fences.
+// The sequencer role: replicates the metalog, makes cuts, starts epochs and answers barriers.
 #pragma once
 
 #include <memory>

@@ -10,16 +10,16 @@ class Engines : public Story {
 
   double metric(size_t index, Bytes name) { return engine(index).host().metric(name); }
   std::vector<Host*> host_of(size_t index) { return {&engine(index).host()}; }
-  // The engine's next fetch is answered at once, but its fence only after `meanwhile`.
+  // The engine's next fetch is answered at once, but its barrier only after `meanwhile`.
   Answer read_around(size_t index, const Read& read, const std::function<void()>& meanwhile) {
-    const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}, .from = host_of(index)});
+    const size_t filter = cluster.drop({.types = {wire::BarrierRequest::kType}, .from = host_of(index)});
     const Pending pending = engine(index).start(read);
     cluster.run_for(1ms);
     meanwhile();
     network().remove_filter(filter);
     return engine(index).await(pending);
   }
-  // A blocking read has its fence and finds nothing, but that answer comes only after `meanwhile`.
+  // A blocking read has its barrier and finds nothing, but that answer comes only after `meanwhile`.
   Answer wait_around(const std::string& awaited, const std::function<void()>& meanwhile) {
     const size_t filter = cluster.hold({.types = {wire::FetchReply::kType}, .to = host_of(1)});
     const Pending pending = engine(1).start(Read{.tag = awaited, .wait = 1s});
@@ -182,7 +182,7 @@ TEST_F(Engines, AnEarlierAnswerDoesNotVouchForOffsetsThatDie) {
   EXPECT_THAT(engine(1).latest(tag).seqs(), ElementsAre(seq));
 }
 
-TEST_F(Engines, AFetchDoesNotVouchForOffsetsThatDieBeforeItsFence) {
+TEST_F(Engines, AFetchDoesNotVouchForOffsetsThatDieBeforeItsBarrier) {
   const Node& primary = cluster.primary(0);
   cluster.drop({.types = kEntries, .from = primary.loops});
   for (int i = 0; i < 5; ++i) engine(0).start(append_of(cluster.tag_on(0, "neighbour"), text(i)));
@@ -213,7 +213,7 @@ TEST_F(Engines, APendingRecordDoesNotHideTheLatestOrderedOne) {
   network().remove_filter(filter);
 }
 
-TEST_F(Engines, AnAnswerThatTheFenceHasOvertakenIsFetchedAgain) {
+TEST_F(Engines, AnAnswerThatTheBarrierHasOvertakenIsFetchedAgain) {
   SeqNum seq;
   const Answer answer = read_around(1, {.tag = tag}, [&] { seq = append(tag, "meanwhile"); });
   EXPECT_THAT(answer.seqs(), ElementsAre(seq));

@@ -552,7 +552,7 @@ TEST_P(ErasingMany, ALateCopyOfALinkBringsNothingBack) {
   append(tag, "later", {.also = {other_tag}});
 }
 
-// An answer may wait in a paused relay too, or at its engine for a fence.
+// An answer may wait in a paused relay too, or at its engine for a barrier.
 TEST_P(ErasingMany, ALateAnswerBringsNothingBack) {
   const SeqNum seq = append(tag, "secret", {.data = kSecret});
   cluster.settle();

@@ -146,9 +146,9 @@ TEST_F(FaultyPeer, TheCheckOfAConflictIsRepeatedIfItsAnswerIsCalledTooLarge) {
   EXPECT_TRUE(altered);
 }
 
-TEST_F(FaultyPeer, AFenceOfNoEntryIsAskedForAgain) {
+TEST_F(FaultyPeer, ABarrierOfNoEntryIsAskedForAgain) {
   const size_t uninformed = cluster.drop({.types = {wire::SnapshotPiece::kType}});
-  alter_first<wire::FenceReply>([](auto& reply) { return std::exchange(reply.commit, {}) != MetaIndex(); });
+  alter_first<wire::BarrierReply>([](auto& reply) { return std::exchange(reply.commit, {}) != MetaIndex(); });
   restart_engine(0);
   const Pending pending = engine(0).start(append_of(tag, "only"));
   cluster.run_for(100ms);

@@ -210,7 +210,7 @@ TEST_F(OneSequencer, ItsDiskFromBeforeTheGrowthForksNothingAfterAPowerCut) {
   EXPECT_EQ(cluster.engine(0).call(Read{.limit = 0}, 1s).upto, SeqNum(5));
 }
 
-TEST_F(OneSequencer, ItsDiskFromBeforeTheGrowthGivesNoFenceAndHaltsNoOne) {
+TEST_F(OneSequencer, ItsDiskFromBeforeTheGrowthGivesNoBarrierAndHaltsNoOne) {
   const Folder old_disk = first.disk().backup();
   grow();
   cluster.network().partition({&first}, {&cluster.sequencer(1).host(), &cluster.sequencer(2).host()});

@@ -76,7 +76,7 @@ TEST_F(Hubs, OnlyAFewWitnessesAnswerTheLeaderBesideThem) {
   EXPECT_EQ(witnesses.size(), 9U);
 }
 
-TEST_F(Hubs, OneThatLostTheSequencersGivesNoStaleFence) {
+TEST_F(Hubs, OneThatLostTheSequencersGivesNoStaleBarrier) {
   network().partition(hubs[0]->loops, cluster.hosts(Role::kSequencer));
   const SeqNum seq = engine_at(*hubs[1]).append(tag, "unseen").seq;
   std::vector<Pending> tails;

@@ -60,11 +60,11 @@ TEST_F(KnownFaults, OneOfManyRacingConditionsWinsEvenAcrossAFailover) {
   }
 }
 
-TEST_F(KnownFaults, OldFenceRepliesDoNotLetAWokenLeaderServeAStaleRead) {
+TEST_F(KnownFaults, OldBarrierRepliesDoNotLetAWokenLeaderServeAStaleRead) {
   const Node& leader = *cluster.leader();
   Host& reader = engine(1).host();
   EXPECT_THAT(engine(1).read(tag).seqs(), IsEmpty());
-  const size_t holding = cluster.hold({.types = {wire::FenceReply::kType}, .to = {&reader}});
+  const size_t holding = cluster.hold({.types = {wire::BarrierReply::kType}, .to = {&reader}});
   engine(1).call(Read{.tag = tag}, 50ms);
   network().remove_filter(holding);
   ASSERT_GT(network().held(), 0);

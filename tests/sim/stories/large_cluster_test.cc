@@ -76,7 +76,7 @@ TEST_F(LargeCluster, WithoutHintsAReadOnABusyShardTakesOneFetch) {
   EXPECT_EQ(metric("engine_refetches_total"), 0);
 }
 
-TEST_F(LargeCluster, AReadsFenceLeavesInItsOwnTurnThoughAnotherHasJustLeft) {
+TEST_F(LargeCluster, AReadsBarrierLeavesInItsOwnTurnThoughAnotherHasJustLeft) {
   const double rounds = metric("engine_fence_rounds_total");
   for (int i = 0; i < 2; ++i) {
     engine(0).start(latest);
@@ -142,7 +142,8 @@ TEST_F(LargeCluster, AnEngineAndItsRelayGetTheFingerprintsOfOnlyTheShardsThatRea
 
 TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngines) {
   const auto read_on_two_engines = [&] {
-    // A fetch that comes after the other's fence round has begun needs a later one, so both come in one turn.
+    // A fetch that comes after the other's barrier round has begun needs a later one, so both come in one
+    // turn.
     cluster.relay(0).pause();
     engine(0).start(latest);
     engine(0).start(latest);
@@ -159,7 +160,7 @@ TEST_F(LargeCluster, ATagThatAlwaysHasOpenLinksIsFetchedOnceForAllOfARelaysEngin
   EXPECT_GE(cluster.relay(0).host().metric("relay_merged_fetches_total"), merged + 10);
 }
 
-TEST_F(LargeCluster, ABusyTagsAnswerIsGoodEnoughHoweverManyFencesPassOnItsWay) {
+TEST_F(LargeCluster, ABusyTagsAnswerIsGoodEnoughHoweverManyBarriersPassOnItsWay) {
   const auto read_and_link = [&](int count) {
     for (int i = 0; i < count; ++i) {
       engine(0).start(latest);
@@ -169,7 +170,7 @@ TEST_F(LargeCluster, ABusyTagsAnswerIsGoodEnoughHoweverManyFencesPassOnItsWay) {
   read_and_link(200);
   const double refetches = metric("engine_refetches_total");
   const double rounds = metric("engine_fence_rounds_total");
-  // Other reads' fences go on meanwhile.
+  // Other reads' barriers go on meanwhile.
   const size_t slow = cluster.hold({.types = {wire::FetchReply::kType}, .to = {&engine(0).host()}});
   read_and_link(1);
   for (int i = 0; i < 4000 && metric("engine_fence_rounds_total") < rounds + 100; ++i) {

@@ -439,11 +439,11 @@ TEST_F(Links, ALaggingReplicaDoesNotHideALinkThatItHasClosed) {
 
   cluster.drop(
       {.types = {wire::Fetch::kType}, .to = {&cluster.primary(1).host(), &cluster.followers(1)[1]->host()}});
-  // Until it has its fence, an engine takes an answer from a replica that is behind.
-  const size_t no_fence = cluster.drop({.types = {wire::FenceReply::kType}, .to = {&engine(1).host()}});
+  // Until it has its barrier, an engine takes an answer from a replica that is behind.
+  const size_t no_barrier = cluster.drop({.types = {wire::BarrierReply::kType}, .to = {&engine(1).host()}});
   const Pending read = engine(1).start(Read{.tag = other_tag});
   cluster.run_for(500ms);
-  network().remove_filter(no_fence);
+  network().remove_filter(no_barrier);
   cluster.run_for(500ms);
   network().remove_filter(no_copies);
   EXPECT_THAT(engine(1).await(read).seqs(), ElementsAre(seq));
@@ -451,7 +451,7 @@ TEST_F(Links, ALaggingReplicaDoesNotHideALinkThatItHasClosed) {
 
 TEST_F(Links, ALaggingReplicasSnapshotDoesNotSplitABatch) {
   const Node& lagging = *cluster.followers(1)[0];
-  // The engine's fence is from before the batch, so any snapshot from the batch on is new enough.
+  // The engine's barrier is from before the batch, so any snapshot from the batch on is new enough.
   const size_t no_fetch = cluster.drop({.types = {wire::Fetch::kType}});
   const Pending read = engine(1).start(Read{.tag = other_tag});
   cluster.run_for(1ms);

@@ -57,7 +57,7 @@ TEST_F(Ageing, GoesOnWhileOneEngineAndOneReplicaAreCutOff) {
   EXPECT_GT(cluster.state().trims().before, SeqNum(1));
 }
 
-TEST_F(Ageing, StopsWhileNoEngineGetsAFence) {
+TEST_F(Ageing, StopsWhileNoEngineGetsABarrier) {
   put_firewall(network(), cluster.hosts(Role::kEngine), cluster.hosts(Role::kSequencer));
   cluster.run_for(1s);
   expect_no_ageing_until([&] { network().heal(); });
@@ -257,12 +257,12 @@ TEST_F(CutOffEngines, OneThatReachesOnlyTheLeaderReadsOrFailsItsHealthCheck) {
   network().partition({&engine(0).host()}, following_sequencers(cluster));
   EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 1s).ok());
   EXPECT_TRUE(engine(0).call(Read{.tag = tag}, 3ms).ok());  // Only the first waits for a timeout.
-  cluster.drop({.types = {wire::WholeFenceRequest::kType}});
+  cluster.drop({.types = {wire::WholeBarrierRequest::kType}});
   EXPECT_FALSE(engine(0).call(Read{.tag = tag}, 3s).ok());
   EXPECT_THAT(engine(0).host().health().problem, HasSubstr("majority"));
 }
 
-TEST_F(CutOffEngines, GetNoFenceFromALeaderThatWasDeposedInItsSleep) {
+TEST_F(CutOffEngines, GetNoBarrierFromALeaderThatWasDeposedInItsSleep) {
   Host& deposed = cluster.leader()->host();
   network().partition({&engine(1).host()}, following_sequencers(cluster));
   ASSERT_TRUE(engine(1).call(Read{.limit = 0}, 1s).ok());

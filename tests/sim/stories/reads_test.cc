@@ -163,9 +163,9 @@ TEST_F(Requests, AFloodHurtsOnlyItsSenderAndEndsWithItsConnection) {
   EXPECT_EQ(engine(0).host().metric("engine_reads_in_flight"), 0);
 }
 
-TEST_F(Requests, AnswersThatAwaitAFenceCountAgainstTheMemory) {
+TEST_F(Requests, AnswersThatAwaitABarrierCountAgainstTheMemory) {
   append_many(tag, 3, 30 * kKiB);
-  const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}});
+  const size_t filter = cluster.drop({.types = {wire::BarrierRequest::kType}});
   std::vector<Pending> reads(200);
   for (Pending& read : reads) read = engine(0).start(Read{.tag = tag});
   cluster.run_for(100ms);

@@ -70,7 +70,7 @@ TEST_F(Relays, ASlowOneIsLeftAndLaterTakenBack) {
   EXPECT_EQ(relay.metric("relay_subscribers"), subscribers);
 }
 
-TEST_F(Relays, OneThatLostTheSequencersGivesNoStaleFence) {
+TEST_F(Relays, OneThatLostTheSequencersGivesNoStaleBarrier) {
   size_t unharmed = 0;
   while (!uses(unharmed, cluster.relay(1))) ++unharmed;
   network().partition(cluster.relay(0).loops, cluster.hosts(Role::kSequencer));
@@ -96,7 +96,7 @@ TEST_F(Relays, TheyFollowANewLeader) {
   EXPECT_LT(step_everywhere(), 300ms);
 }
 
-TEST_F(Relays, FencesAndEqualFetchesAreMerged) {
+TEST_F(Relays, BarriersAndEqualFetchesAreMerged) {
   const SeqNum seq = append(tag, "hot");
   cluster.run_for(5ms);
   const double rounds = total("relay_fence_rounds_total");

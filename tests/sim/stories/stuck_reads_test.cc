@@ -55,10 +55,10 @@ TEST_F(StuckReads, SleepersAreRefusedWhenTheirEngineIsCutOff) {
   expect_refusals(reads);
 }
 
-TEST_F(StuckReads, SleepersStayWhileFencesAreOnlySlow) {
+TEST_F(StuckReads, SleepersStayWhileBarriersAreOnlySlow) {
   const std::vector<Pending> reads = start_sleepers();
   cluster.run_for(1s);
-  const size_t slow = cluster.hold({.types = {wire::FenceReply::kType}, .to = {&engine(0).host()}});
+  const size_t slow = cluster.hold({.types = {wire::BarrierReply::kType}, .to = {&engine(0).host()}});
   cluster.run_for(5s);
   network().remove_filter(slow);
   network().release_held();
@@ -66,7 +66,7 @@ TEST_F(StuckReads, SleepersStayWhileFencesAreOnlySlow) {
   for (const Pending& read : reads) EXPECT_THAT(engine(0).await(read).seqs(), ElementsAre(seq));
 }
 
-TEST_F(StuckReads, TheirWaitIsNotForAFence) {
+TEST_F(StuckReads, TheirWaitIsNotForABarrier) {
   const SeqNum tail = engine(0).tail();
   cut_off_engine(cluster.hosts(Role::kSequencer));
   expect_refusals({engine(0).start(Read{.tag = tag, .after = tail, .wait = 60s}, 1s),

@@ -62,7 +62,7 @@ TEST_F(Tenants, NoNumberOfParkedReadsHasOtherCallsRefused) {
 
 TEST_F(Tenants, OneWhoseCallsAreStuckLeavesRoomForOthers) {
   append(other_tag, "first");
-  const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}});
+  const size_t filter = cluster.drop({.types = {wire::BarrierRequest::kType}});
   flood(20, [](size_t) { return kFlooder; }, {.limit = 0});
   EXPECT_TRUE(engine(0).append(other_tag, "unharmed", {.data = std::string(16 * kKiB, 'd')}).ok());
   network().remove_filter(filter);
@@ -179,7 +179,7 @@ TEST_F(RoomyTenants, ACrowdsPagesFillOnlyItsTenantsShareOfATurn) {
   append_many(tag, 1, 15 * kKiB);
   const Read latest{.tag = tag, .limit = 1, .backward = true};
   ASSERT_TRUE(engine(0).call(latest).ok());
-  const size_t filter = cluster.drop({.types = {wire::FenceRequest::kType}});
+  const size_t filter = cluster.drop({.types = {wire::BarrierRequest::kType}});
   std::vector<Pending> crowd;
   for (int i = 0; i < 10; ++i) {
     Client& client = connect(kFlooder);

@@ -195,7 +195,7 @@ TEST_F(Trimming, AnEngineThatMissedAForgettingDoesNotServeHalfOfAHistory) {
   trim(second + 1, true);
   cluster.run_for(5ms);
 
-  // It waits for its fence, but its fetch finds a tag with no records.
+  // It waits for its barrier, but its fetch finds a tag with no records.
   engine(1).start(Read{.tag = tag});
   cluster.run_for(5ms);
   const Answer page = engine(1).await(engine(1).start(Read{.tag = tag, .upto = second}));

@@ -17,7 +17,7 @@ void LifeChooser::give_up(const Life& life, const std::string& why) {
 }
 
 std::optional<LifeChooser::Choice> LifeChooser::poll() {
-  if (!task_.is_ready() || feed_.fenced() < fence_ || env_.now < survey_at_) return std::nullopt;
+  if (!task_.is_ready() || feed_.passed_barrier() < barrier_ || env_.now < survey_at_) return std::nullopt;
   if (!survey_) {
     start_survey();
     return std::nullopt;
@@ -67,7 +67,7 @@ void LifeChooser::start_survey() {
         has_probed_ = true;
         survey_ = std::move(found);
         // The State must know all that the bucket's writers knew.
-        fence_ = feed_.request_fence();
+        barrier_ = feed_.request_barrier();
       });
 }
 

@@ -47,7 +47,7 @@ class LifeChooser {
   Time survey_at_{};
   uint64_t compacted_before_survey_ = 0;
   std::optional<Survey> survey_;
-  FenceTicket fence_ = feed_.request_fence();
+  BarrierTicket barrier_ = feed_.request_barrier();
   uint64_t lost_life_ = 0;  // Its ID.
   std::string loss_;
   std::string refusal_;

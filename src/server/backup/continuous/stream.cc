@@ -13,7 +13,7 @@ constexpr uint64_t kTrimmedDivisor = 16;
 constexpr uint64_t kSmallObjectBytes = 128 * kKiB;
 // In upkeeps. A trim may have ended the last merge.
 constexpr int kMergePause = 12;
-constexpr size_t kMaxMarks = 32;
+constexpr size_t kMaxGoals = 32;
 
 struct Newest {
   Head head;
@@ -112,13 +112,13 @@ void Stream::tick() {
     if (!shard.log || next_.shards[place].base_object == 0) begin_base(place);
   }
   review_bases();
-  mark_lengths();
+  note_lengths();
 }
 
 Time Stream::poll() {
   const Time now = context_.env.now;
   if (stage_ == Stage::kReading && task_.is_ready() && now >= read_at_) read_head();
-  if (stage_ == Stage::kFencing && context_.feed.fenced() >= fence_) start_copying();
+  if (stage_ == Stage::kAwaitsBarrier && context_.feed.passed_barrier() >= barrier_) start_copying();
   if (stage_ != Stage::kCopying) return kNever;
 
   const bool is_full = gathered_bytes_ >= context_.options.object_bytes;
@@ -154,8 +154,8 @@ void Stream::read_head() {
                 yields_ = false;
                 written_ = std::move(newest.head);
                 // The State must know all that the last copier knew.
-                fence_ = context_.feed.request_fence();
-                stage_ = Stage::kFencing;
+                barrier_ = context_.feed.request_barrier();
+                stage_ = Stage::kAwaitsBarrier;
               });
 }
 
@@ -217,8 +217,8 @@ void Stream::begin_base(size_t place) {
 void Stream::adopt_base(size_t place) {
   Shard& shard = shards_[place];
   NextBase& next = *shard.next_base;
-  if (!next.fence) next.fence = context_.feed.request_fence();
-  if (context_.feed.fenced() < *next.fence) return;
+  if (!next.barrier) next.barrier = context_.feed.request_barrier();
+  if (context_.feed.passed_barrier() < *next.barrier) return;
   const ShardManifest& manifest = next.copy.manifest();
   const Offset base = manifest.base.extent.length;
   ShardHead& head = next_.shards[place];
@@ -307,18 +307,18 @@ bool Stream::are_bases_outdated(SeqNum trimmed_before) const {
          std::max({log_bytes / kTrimmedDivisor, base_bytes, context_.options.least_trimmed_bytes});
 }
 
-void Stream::mark_lengths() {
+void Stream::note_lengths() {
   if (context_.feed.connected()) {
-    if (marks_.size() == kMaxMarks) marks_.pop_back();
-    Mark& mark = marks_.emplace_back(Mark{context_.env.now});
+    if (goals_.size() == kMaxGoals) goals_.pop_back();
+    Goal& goal = goals_.emplace_back(Goal{context_.env.now});
     for (const Shard& shard : shards_)
-      mark.lengths.push_back(context_.state().shard(shard.id).ordered.length);
+      goal.lengths.push_back(context_.state().shard(shard.id).ordered.length);
   }
-  const auto is_written = [this](const Mark& mark) {
-    return std::ranges::equal(mark.lengths, written_.shards, std::less_equal(), {}, &ShardHead::end);
+  const auto is_written = [this](const Goal& goal) {
+    return std::ranges::equal(goal.lengths, written_.shards, std::less_equal(), {}, &ShardHead::end);
   };
-  for (; !marks_.empty() && written_.has_bases() && is_written(marks_.front()); marks_.pop_front()) {
-    complete_at_ = marks_.front().at;
+  for (; !goals_.empty() && written_.has_bases() && is_written(goals_.front()); goals_.pop_front()) {
+    complete_at_ = goals_.front().at;
     unpaced_until_ = *complete_at_ + kUnpacedLag * context_.options.interval;
   }
 }
@@ -357,7 +357,7 @@ void Stream::on_written() {
   written_ = std::move(draft_->object.head);
   context_.wants_point |= draft_->frees_objects;
   draft_.reset();
-  mark_lengths();
+  note_lengths();
 }
 
 }  // namespace metalog::backup

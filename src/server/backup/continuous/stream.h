@@ -27,9 +27,9 @@ class Stream final : private ChunkSink {
   Time poll();
 
  private:
-  enum class Stage { kReading, kFencing, kCopying, kLost };
+  enum class Stage { kReading, kAwaitsBarrier, kCopying, kLost };
 
-  // A copy of the markers and the held file. It fits only the States from a fence that follows it.
+  // A copy of the markers and the held file. It fits only the States from a barrier that follows it.
   struct NextBase {
     NextBase(Shared& shared, ShardId shard, ChunkSink& sink, uint64_t object)
         : copy(shared, shard, sink, std::nullopt),
@@ -39,7 +39,7 @@ class Stream final : private ChunkSink {
     ShardCopy copy;
     uint64_t from_object;
     uint64_t erased_through;
-    std::optional<FenceTicket> fence;
+    std::optional<BarrierTicket> barrier;
   };
 
   // A second copy of the log from the base on, which needs far fewer objects than the first.
@@ -69,7 +69,7 @@ class Stream final : private ChunkSink {
   };
 
   // The shards' ordered lengths at that time.
-  struct Mark {
+  struct Goal {
     Time at;
     std::vector<Offset> lengths;
   };
@@ -88,7 +88,7 @@ class Stream final : private ChunkSink {
   void review_bases();
   bool has_too_many_objects() const;
   bool are_bases_outdated(SeqNum trimmed_before) const;
-  void mark_lengths();
+  void note_lengths();
   void seal();
   void write();
   void on_written();
@@ -99,7 +99,7 @@ class Stream final : private ChunkSink {
   Stage stage_ = Stage::kReading;
   Time read_at_{};
   std::optional<uint64_t> rivals_object_;
-  FenceTicket fence_;
+  BarrierTicket barrier_;
   std::deque<Shard> shards_;
 
   Head written_;       // The newest in the bucket,
@@ -117,7 +117,7 @@ class Stream final : private ChunkSink {
   std::optional<SeqNum> renewing_for_;  // The trim point, while all shards get new bases.
   bool merges_ = false;                 // After those.
   Time merge_at_{};
-  std::deque<Mark> marks_;
+  std::deque<Goal> goals_;
   std::optional<Time> complete_at_;
   Time unpaced_until_{};
   StreamUpkeep upkeep_;

@@ -11,7 +11,7 @@ constexpr int kTicksInAnInterval = 100;
 // often, which loses nothing: a promotion takes the bucket's newest point.
 constexpr uint32_t kStreamsInAnInterval = 3;
 constexpr uint32_t kLongestSearchPause = 10;  // In intervals.
-constexpr size_t kMaxMarks = 64;
+constexpr size_t kMaxWaypoints = 64;
 
 struct Sighting {
   std::shared_ptr<const Goal> goal;
@@ -99,7 +99,7 @@ class Follower final : public Actor {
   }
 
  private:
-  struct Mark {
+  struct Waypoint {
     Position position;
     std::optional<Time> newest_at;  // Empty for a point on the way.
   };
@@ -109,7 +109,7 @@ class Follower final : public Actor {
     if (env_.now < search_at_) return look_at_handover();
     looking_.start([&bucket = options_.bucket, &site = options_.site,
                     own = report_.position] { return look(bucket, site, own); },
-                   [this, began = env_.now, has_had_all = marks_.empty()](const Sighting& sighting) {
+                   [this, began = env_.now, has_had_all = waypoints_.empty()](const Sighting& sighting) {
                      on_sighting(sighting, began, has_had_all);
                    });
   }
@@ -145,8 +145,8 @@ class Follower final : public Actor {
       search_at_ = began + std::min(offered_->life.streams / kStreamsInAnInterval, kLongestSearchPause) *
                                options_.interval;
     options_.supply.offer(offered_);
-    if (marks_.size() == kMaxMarks) marks_.pop_back();
-    marks_.push_back({Position::of(offered_->state), is_goal ? std::optional(began) : std::nullopt});
+    if (waypoints_.size() == kMaxWaypoints) waypoints_.pop_back();
+    waypoints_.push_back({Position::of(offered_->state), is_goal ? std::optional(began) : std::nullopt});
   }
 
   void start_fetching(uint32_t stream) {
@@ -163,9 +163,10 @@ class Follower final : public Actor {
 
   void review() {
     Supply::Progress progress = options_.supply.progress();
-    for (; !marks_.empty() && marks_.front().position.seen.index <= progress.has; marks_.pop_front()) {
-      report_.position = marks_.front().position;
-      if (marks_.front().newest_at) current_at_ = marks_.front().newest_at;
+    for (; !waypoints_.empty() && waypoints_.front().position.seen.index <= progress.has;
+         waypoints_.pop_front()) {
+      report_.position = waypoints_.front().position;
+      if (waypoints_.front().newest_at) current_at_ = waypoints_.front().newest_at;
     }
     report_.flaw = flaw_.empty() ? std::move(progress.flaw) : flaw_;
     if (goal_ && goal_->step.is_decided() && offered_.get() == &goal_->point && report_.flaw.empty() &&
@@ -189,7 +190,7 @@ class Follower final : public Actor {
   std::shared_ptr<const Goal> goal_;
   std::shared_ptr<const WholePoint> offered_;
   std::map<uint32_t, Task> fetching_;  // By stream.
-  std::deque<Mark> marks_;             // Of the points that some loop has yet to reach.
+  std::deque<Waypoint> waypoints_;     // Of the points that some loop has yet to reach.
   std::optional<Time> current_at_;
   std::string flaw_;
   StandbyReport report_{options_.position};

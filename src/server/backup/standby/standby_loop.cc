@@ -9,7 +9,7 @@ constexpr Duration kBeat = 40ms;
 constexpr Duration kLookAgain = 5ms;
 // Only peers could mend it. It counts beats, so that a pause of the process doesn't pass for that.
 constexpr int kMostUnsoundBeats = 30s / kBeat;
-constexpr size_t kMaxMarks = 64;
+constexpr size_t kMaxWaypoints = 64;
 
 class StandbyLoop final : public Actor {
  public:
@@ -43,7 +43,7 @@ class StandbyLoop final : public Actor {
   }
 
  private:
-  struct Mark {
+  struct Waypoint {
     MetaIndex index;
     std::vector<Offset> lengths;  // Of its shards.
   };
@@ -84,9 +84,9 @@ class StandbyLoop final : public Actor {
 
   void take(const State& next) {
     state_ = site_.standing_by(next, {env_.self, env_.boot});
-    if (marks_.size() == kMaxMarks) marks_.pop_back();
-    Mark& mark = marks_.emplace_back(Mark{state_.index()});
-    for (const ShardId shard : shards_) mark.lengths.push_back(state_.shard(shard).ordered.length);
+    if (waypoints_.size() == kMaxWaypoints) waypoints_.pop_back();
+    Waypoint& waypoint = waypoints_.emplace_back(Waypoint{state_.index()});
+    for (const ShardId shard : shards_) waypoint.lengths.push_back(state_.shard(shard).ordered.length);
   }
 
   void on_sent(Address to, const Message& message) {
@@ -105,15 +105,15 @@ class StandbyLoop final : public Actor {
     if (report.shards.size() != shards_.size() || state_.erasures().outdates(*purged_)) return;
     if (report.disk_hangs || std::ranges::none_of(report.shards, &wire::ShardReport::damaged))
       unsound_beats_ = 0;
-    const auto is_reached = [&](const Mark& mark) {
-      return mark.index <= report.applied &&
+    const auto is_reached = [&](const Waypoint& waypoint) {
+      return waypoint.index <= report.applied &&
              std::ranges::all_of(report.shards, [&](const wire::ShardReport& shard) {
                return shard.durable.length >=
-                      mark.lengths[std::ranges::find(shards_, shard.shard) - shards_.begin()];
+                      waypoint.lengths[std::ranges::find(shards_, shard.shard) - shards_.begin()];
              });
     };
-    for (; !marks_.empty() && is_reached(marks_.front()); marks_.pop_front())
-      progress_.has = marks_.front().index;
+    for (; !waypoints_.empty() && is_reached(waypoints_.front()); waypoints_.pop_front())
+      progress_.has = waypoints_.front().index;
   }
 
   // False if the log for it has yet to come.
@@ -160,7 +160,7 @@ class StandbyLoop final : public Actor {
 
   std::optional<uint64_t> purged_;  // As last reported.
   int unsound_beats_ = 0;
-  std::deque<Mark> marks_;
+  std::deque<Waypoint> waypoints_;
   Supply::Progress progress_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 using Nodes = std::set<Address>;
 
-// Some other voter reaches a majority, all of which the other nodes need for their fences and reports.
+// Some other voter reaches a majority, all of which the other nodes need for their barriers and reports.
 bool elects_without(const raft::Raft& raft, const Attendance& attendance, const Nodes& stopped) {
   std::vector<Address> left = raft.sequencers();
   if (std::erase_if(left, [&](Address sequencer) { return stopped.contains(sequencer); }) == 0) return true;

@@ -89,7 +89,7 @@ void Eraser::poll() {
   if (may_propose) propose(behind);
 }
 
-// Whether a replica has applied all that are committed. An engine that gets no fence learns of them there.
+// Whether a replica has applied all that are committed. An engine that gets no barrier learns of them there.
 bool Eraser::have_erasures_spread() {
   const State& committed = raft_.log().committed();
   const uint64_t count = committed.erasures().count();

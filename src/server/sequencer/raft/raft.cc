@@ -112,12 +112,12 @@ Time Raft::flush() {
   return campaign_ ? std::min(ask_at_, campaign_at_) : campaign_at_;
 }
 
-wire::FenceReply Raft::fence(const wire::FenceRequest& request) const {
-  wire::FenceReply reply{.boot = request.boot,
-                         .round = request.round,
-                         .term = log_.term(),
-                         .voter = env_.boot,
-                         .asked = request.sent};
+wire::BarrierReply Raft::barrier(const wire::BarrierRequest& request) const {
+  wire::BarrierReply reply{.boot = request.boot,
+                           .round = request.round,
+                           .term = log_.term(),
+                           .voter = env_.boot,
+                           .asked = request.sent};
   if (!serving() || !log_.committed().in_use() || office_->witnesses.may_object()) {
     reply.authority = voter_ ? wire::Authority::kVoter : wire::Authority::kLearner;
     return reply;

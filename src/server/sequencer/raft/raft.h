@@ -5,7 +5,7 @@
 // without it, or else all the sequencers elected its leader and then synced it.
 //
 // Two processes may run under one name, and both think that they are voters. So a vote, an acknowledgement or
-// a fence reply counts only if it is from the boot that the counting sequencer's log admits.
+// a barrier reply counts only if it is from the boot that the counting sequencer's log admits.
 //
 // A restore begins a second history under the same names, and its terms and lengths say nothing about the
 // first's. So nothing is taken from a sequencer whose committed entries have parted from this one's.
@@ -62,7 +62,7 @@ class Raft {
   const Log& log() const { return log_; }
   const std::vector<Address>& sequencers() const { return sequencers_; }
   // Until a shard has begun, and while witnesses may object, even a leader answers as a mere voter.
-  wire::FenceReply fence(const wire::FenceRequest& request) const;
+  wire::BarrierReply barrier(const wire::BarrierRequest& request) const;
   // Never campaigns again.
   void retire() { retired_ = true; }
 

@@ -5,7 +5,7 @@
 //
 // Joined together, the payloads are a series of batches. A batch may span blocks, but not segments:
 //
-//   u8 Mark; varints for the shard, first offset, epoch, count and size; the entries
+//   u8 ItemKind; varints for the shard, first offset, epoch, count and size; the entries
 //
 // Version 1 has no drafts, and version 2 no hold if new. Version 3 has older held files, and no copies of
 // its tables.
@@ -26,7 +26,7 @@ constexpr size_t kFileDigits = 8;
 // Far beyond any real log, and low enough that sums of positions can't wrap.
 constexpr SegmentId kMaxSegmentId = uint64_t{1} << 51;
 
-enum class Mark : uint8_t { kPadding = 0, kBatch = 1, kFreshBatch = 2 };
+enum class ItemKind : uint8_t { kPadding = 0, kBatch = 1, kFreshBatch = 2 };
 
 FileFormat format_of(Magic magic, ClusterId cluster) {
   return {static_cast<uint32_t>(magic), kVersion, cluster};
@@ -88,21 +88,21 @@ bool take_shape(Bytes& in, StoredBatch& batch) {
 }
 
 char* write_batch_header(char* to, const StoredBatch& batch) {
-  store(to, batch.fresh ? Mark::kFreshBatch : Mark::kBatch);
+  store(to, batch.fresh ? ItemKind::kFreshBatch : ItemKind::kBatch);
   return write_shape(write_varint(write_varint(to + 1, batch.shard), batch.first.value), batch);
 }
 
 bool take_batch_header(Bytes& in, StoredBatch& batch) {
-  Mark mark{};
-  if (!take(in, mark) || (mark != Mark::kBatch && mark != Mark::kFreshBatch)) return false;
-  batch.fresh = mark == Mark::kFreshBatch;
+  ItemKind kind{};
+  if (!take(in, kind) || (kind != ItemKind::kBatch && kind != ItemKind::kFreshBatch)) return false;
+  batch.fresh = kind == ItemKind::kFreshBatch;
   return take_number(in, batch.shard) && take_number(in, batch.first.value) && take_shape(in, batch);
 }
 
 void parse_batches(Bytes payloads, uint64_t position, const std::function<void(const StoredBatch&)>& visit) {
   const uint64_t end = position + payloads.size();
   while (!payloads.empty()) {
-    if (load<Mark>(payloads.data()) == Mark::kPadding) {
+    if (load<ItemKind>(payloads.data()) == ItemKind::kPadding) {
       payloads.remove_prefix(
           std::min(payloads.size(), kPayloadBytes - (end - payloads.size()) % kPayloadBytes));
       continue;

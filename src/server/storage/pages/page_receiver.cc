@@ -5,7 +5,7 @@
 namespace metalog::storage {
 namespace {
 
-constexpr size_t kMostMarks = 131'072;
+constexpr size_t kMostChanges = 131'072;
 // For all of a loop's shards. Each brings a stripe.
 constexpr size_t kMostPulls = 4;
 constexpr unsigned kMostUnansweredPulls = 4;
@@ -42,20 +42,20 @@ void PageReceiver::enter(Stage stage) {
 }
 
 bool PageReceiver::is_copying() const {
-  return marks_after_ && copying_since_ && context_.env.now < *copying_since_ + kLongestAwaitedCopy;
+  return changes_after_ && copying_since_ && context_.env.now < *copying_since_ + kLongestAwaitedCopy;
 }
 
-void PageReceiver::note(const Mark& mark) {
-  marks_.push_back(mark);
-  if (marks_.size() <= kMostMarks) return;
-  marks_after_ = std::max(*marks_after_, marks_.front().by);
-  marks_.pop_front();
+void PageReceiver::note(const SlotChange& change) {
+  changes_.push_back(change);
+  if (changes_.size() <= kMostChanges) return;
+  changes_after_ = std::max(*changes_after_, changes_.front().by);
+  changes_.pop_front();
 }
 
 void PageReceiver::stop_noting() {
-  if (!std::exchange(marks_after_, std::nullopt)) return;
+  if (!std::exchange(changes_after_, std::nullopt)) return;
   context_.page_store.watch_marks(shard_, nullptr);
-  marks_ = {};
+  changes_ = {};
   copying_since_.reset();
 }
 
@@ -70,8 +70,8 @@ void PageReceiver::on_round(Address from, PageRound round) {
   // Otherwise a cold replica that leads for a moment would wipe a warm one.
   if (store.slots(shard_) - store.slots_behind(shard_) > 2 * round.current_pages + kFewPages) return;
   heard_at_ = context_.env.now;
-  if (!marks_after_) {
-    marks_after_ = replica_log_.settled().length;
+  if (!changes_after_) {
+    changes_after_ = replica_log_.settled().length;
     store.watch_marks(shard_, [this](uint64_t key, Offset by, bool revokes) { note({by, key, revokes}); });
   }
   if (!round.is_whole && !copying_since_) copying_since_ = context_.env.now;
@@ -153,15 +153,15 @@ void PageReceiver::on_pulled(Address from, const PulledPages& pulled) {
 void PageReceiver::finish_round() {
   PageStore& store = context_.page_store;
   const Offset settled = round_.position.settled;
-  const bool takes_slots = *marks_after_ <= settled;
+  const bool takes_slots = *changes_after_ <= settled;
   if (takes_slots) {
     for (const auto& [key, slot] : round_.slots) {
       if (slot.head.file != 0 && slot.head.size_bytes <= store.options().stripe_bytes)
         store.set(shard_, key, slot);
     }
-    marks_after_ = settled;
+    changes_after_ = settled;
     // The store tells it of each again.
-    for (const auto& [by, key, revokes] : std::exchange(marks_, {})) {
+    for (const auto& [by, key, revokes] : std::exchange(changes_, {})) {
       if (by > settled) revokes ? store.revoke(shard_, key, by) : void(store.mark_behind(shard_, key, by));
     }
   }

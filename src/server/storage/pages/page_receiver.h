@@ -33,7 +33,7 @@ class PageReceiver {
   };
 
   // What this replica has settled, which a round's slots may not reflect yet.
-  struct Mark {
+  struct SlotChange {
     Offset by;
     uint64_t key = 0;
     bool revokes = false;
@@ -44,7 +44,7 @@ class PageReceiver {
     uint64_t end = 0;
   };
 
-  void note(const Mark& mark);
+  void note(const SlotChange& change);
   void stop_noting();
   void enter(Stage stage);
   bool has_caught_up() const;
@@ -67,8 +67,8 @@ class PageReceiver {
   Time pulled_at_{};
   unsigned unanswered_pulls_ = 0;
 
-  std::deque<Mark> marks_;
-  std::optional<Offset> marks_after_;  // They are all those by later batches. Empty while it notes none.
+  std::deque<SlotChange> changes_;
+  std::optional<Offset> changes_after_;  // They are all those by later batches. Empty while it notes none.
 
   Time heard_at_ = context_.env.now;
   std::optional<Time> copying_since_;

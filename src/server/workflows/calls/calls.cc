@@ -56,13 +56,13 @@ void Calls::set_functions(const std::vector<Function>& functions) {
     if (found == routes_.end()) {
       found = routes_
                   .emplace(name, Route{name, std::make_shared<Function>(function),
-                                       Lane(function, context_.options.name, pools_)})
+                                       CallLine(function, context_.options.name, pools_)})
                   .first;
     } else if (Route& route = found->second; *route.function != function) {
       has_other_routes |=
           route.function->is_paused != function.is_paused || route.function->share != function.share;
       route.function = std::make_shared<Function>(function);
-      route.lane.set_concurrency(function.concurrency);
+      route.line.set_concurrency(function.concurrency);
     }
     if (!function.is_paused)
       routed_[routing_.function_for(function.prefix, function.version)] = &found->second;
@@ -78,11 +78,11 @@ void Calls::drop_unused_routes() {
   context_.longest_timeout = {};
   for (auto each = routes_.begin(); each != routes_.end();) {
     Route& route = each->second;
-    if (route.is_in_force || route.lane.busy() > 0) {
+    if (route.is_in_force || route.line.busy() > 0) {
       context_.longest_timeout = std::max(context_.longest_timeout, route.function->timeout);
       ++each;
     } else {
-      Lane::remove_pools(each->first, pools_);
+      CallLine::remove_pools(each->first, pools_);
       context_.caller.forget(each->first);
       each = routes_.erase(each);
     }
@@ -97,7 +97,7 @@ void Calls::set_limits(const std::vector<Limit>& limits) {
 // Queued workflows may have another function now, and those that had none may have one.
 void Calls::route_again() {
   for (auto& each : routes_) {
-    each.second.lane.erase_if([&](const Lane::Queued& queued) {
+    each.second.line.erase_if([&](const CallLine::Queued& queued) {
       Table& table = partitions_[queued.shard]->table();
       const Workflow& workflow = table.at(queued.handle);
       if (workflow.activity != Activity::kQueued) return true;
@@ -120,7 +120,7 @@ void Calls::route_again() {
 void Calls::set_seats(size_t seats) {
   seats_ = seats;
   limits_.set_seats(seats);
-  for (auto& [name, route] : routes_) route.lane.set_seats(seats);
+  for (auto& [name, route] : routes_) route.line.set_seats(seats);
 }
 
 Calls::Route* Calls::route_for(const Table& table, Table::Handle handle) const {
@@ -238,7 +238,7 @@ void Calls::close_finished_calls() {
       const bool has_ended =
           partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
       if (has_ended) open.over_since = std::min(open.over_since, now);
-      if (!open.is_lingering && now >= open.lingers_from) open.is_lingering = route.lane.begin_lingering(now);
+      if (!open.is_lingering && now >= open.lingers_from) open.is_lingering = route.line.begin_lingering(now);
       if (open.doubtful) continue;
       if (open.runner ? !errands_.await(*open.runner) : has_runner) {
         astray.push_back(number);
@@ -273,18 +273,18 @@ void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause, uin
   if (workflow.activity == Activity::kPinning) return;
   Route* route = route_for(table, handle);
   if (route == nullptr) return void(++unrouted_);
-  Lane& lane = route->lane;
-  if (queue == Queue::kAsked) lane.throttle.end_pause();
+  CallLine& line = route->line;
+  if (queue == Queue::kAsked) line.throttle.end_pause();
   if (workflow.activity != Activity::kIdle && !moves_up) return;
   table.set_activity(handle, Activity::kQueued);
   workflow.queue = queue;
-  if (cause == Queue::kAdmitted && queue != cause) return lane.push_ahead({partition.shard(), queue, handle});
-  lane.push(table.fair_key(handle), {partition.shard(), queue, handle});
+  if (cause == Queue::kAdmitted && queue != cause) return line.push_ahead({partition.shard(), queue, handle});
+  line.push(table.fair_key(handle), {partition.shard(), queue, handle});
 }
 
 void Calls::forget(ShardId shard) {
   for (auto& [name, route] : routes_)
-    route.lane.erase_if([&](const Lane::Queued& queued) { return queued.shard == shard; });
+    route.line.erase_if([&](const CallLine::Queued& queued) { return queued.shard == shard; });
 }
 
 void Calls::bequeath(const std::function<void(bool is_listed)>& done) {
@@ -311,10 +311,10 @@ Time Calls::poll(bool may_call) {
   if (may_call) pins_.begin_more();
   Time next = std::min(wall_timers_at_, limits_.poll());
   for (auto& [name, route] : routes_) {
-    route.lane.report_demand(now);
-    while (const auto queued = may_call ? route.lane.take(now) : std::nullopt) start(route, *queued);
-    route.lane.report_demand(now);
-    next = std::min(next, route.lane.throttle.next_change(now));
+    route.line.report_demand(now);
+    while (const auto queued = may_call ? route.line.take(now) : std::nullopt) start(route, *queued);
+    route.line.report_demand(now);
+    next = std::min(next, route.line.throttle.next_change(now));
   }
   if (!deadlines_.empty()) next = std::min({next, close_at_, deadlines_.begin()->first.first});
   const uint64_t left_ms = first_due_ms_ + 1 - std::min(first_due_ms_ + 1, context_.log_time_ms());
@@ -347,12 +347,12 @@ void Calls::fire_wall_timers() {
 
 // Retries and suspects may queue for hours. Permits that waited with them would keep all other keys of their
 // limit from a turn.
-void Calls::ask_for_permit(Lane& lane, const Lane::Queued& queued) {
+void Calls::ask_for_permit(CallLine& line, const CallLine::Queued& queued) {
   const Limits::Waiter waiter{queued.shard, queued.handle};
   partitions_[queued.shard]->table().set_activity(queued.handle, Activity::kIdle);
   CHECK(!limits_.admit(waiter));
-  if (!asking_.try_emplace(waiter, &lane, queued.queue).second) return;
-  lane.occupy(queued.queue);
+  if (!asking_.try_emplace(waiter, &line, queued.queue).second) return;
+  line.occupy(queued.queue);
   context_.after(0s, [] {});  // The gate is served in the next turn.
   context_.after(kLongestAsking, [this, waiter] { stop_asking(waiter); });
 }
@@ -377,7 +377,7 @@ void Calls::await_orphan(ShardId shard, const std::string& id) {
   on_change(*partition, *handle);
 }
 
-void Calls::start(Route& route, const Lane::Queued& queued) {
+void Calls::start(Route& route, const CallLine::Queued& queued) {
   Table& table = partitions_[queued.shard]->table();
   Workflow& workflow = table.at(queued.handle);
   if (workflow.activity != Activity::kQueued || workflow.queue != queued.queue ||
@@ -397,14 +397,14 @@ void Calls::start(Route& route, const Lane::Queued& queued) {
   std::unique_ptr<Limits::Permit> permit = limits_.take_permit(waiter);
   // Without a note to see, a run that has no place would only suspend again, which would reset its backoff.
   if (is_slow(queued.queue) && !permit && workflow.phase != Phase::kRunning && limits_.is_limited(waiter))
-    return ask_for_permit(route.lane, queued);
+    return ask_for_permit(route.line, queued);
   const uint64_t number = first_number_ + ++calls_;
   ++route.calls;
   table.set_activity(queued.handle, Activity::kCalled);
   workflow.call = static_cast<uint16_t>(number);
   workflow.queue = Queue::kWoken;
-  route.lane.occupy(queued.queue);
-  route.lane.note_call(queued.queue);
+  route.line.occupy(queued.queue);
+  route.line.note_call(queued.queue);
   const uint32_t places = permit ? permit->places() : 0;
   const uint64_t admitted = permit ? table.limit_wait(queued.handle)->suspension : 0;
   // A gateway may rewrite the bodies of successes. Then only a status can say why a run doesn't get on.
@@ -463,7 +463,7 @@ void Calls::describe(Health& health) const {
   size_t queued = 0;
   size_t open = 0;
   for (const auto& [name, route] : routes_) {
-    queued += route.lane.backlog();
+    queued += route.line.backlog();
     open += route.open.size();
   }
   health.counter("dispatcher_calls_total", "Calls of functions.", calls_);
@@ -489,7 +489,7 @@ std::vector<FunctionMetrics> Calls::describe_functions() const {
                    route.refusals);
     health.gauge("metalog_function_calls_in_flight", "Those that await their answer.", route.open.size());
     health.gauge("metalog_function_backlog", "Workflows that wait for it to have room.",
-                 route.lane.backlog());
+                 route.line.backlog());
     functions.push_back({route.function->prefix, route.function->version, std::move(health.metrics)});
   }
   return functions;

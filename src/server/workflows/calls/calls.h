@@ -7,8 +7,8 @@
 #include "common/actor/actor.h"
 #include "server/workflows/base/late_starts.h"
 #include "server/workflows/calls/borrowing.h"
+#include "server/workflows/calls/call_line.h"
 #include "server/workflows/calls/inquiry.h"
-#include "server/workflows/calls/lane.h"
 #include "server/workflows/calls/pins.h"
 #include "server/workflows/limits/limits.h"
 #include "server/workflows/roster/errands.h"
@@ -83,7 +83,7 @@ class Calls {
   struct Route {
     std::string name;
     std::shared_ptr<const Function> function;
-    Lane lane;
+    CallLine line;
     std::map<uint64_t, Open> open;  // By number, and so oldest first.
     LateStarts late_starts;
     Borrowing borrowing;
@@ -111,10 +111,10 @@ class Calls {
   void close_finished_calls();
   void fire_timers();
   void fire_wall_timers();
-  void start(Route& route, const Lane::Queued& queued);
+  void start(Route& route, const CallLine::Queued& queued);
   void send(Route& route, Open& open);
   void await_orphan(ShardId shard, const std::string& id);
-  void ask_for_permit(Lane& lane, const Lane::Queued& queued);
+  void ask_for_permit(CallLine& line, const CallLine::Queued& queued);
   void stop_asking(Limits::Waiter waiter);
   void time_out(Route& route, uint64_t number);
   void hang_up(Open& open, uint64_t number);
@@ -131,7 +131,7 @@ class Calls {
   bool repeats_for_other_code(Route& route);
   // Whether the error needn't be recorded yet.
   bool takes_for_overload(Route& route, const Open& open, const Workflow* workflow);
-  void requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer);
+  void requeue(CallLine& line, Open& open, Table::Handle handle, const Answer& answer);
   // The workflow, if it is in that state of this call.
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;
   // For an answer that no note bears out.
@@ -153,7 +153,7 @@ class Calls {
   std::map<std::string, Route> routes_;       // By name.
   std::map<const Function*, Route*> routed_;  // By the routing's functions, unless they are paused.
   std::map<Deadline, Route*> deadlines_;      // Of the open calls.
-  std::map<Limits::Waiter, std::pair<Lane*, Queue>>
+  std::map<Limits::Waiter, std::pair<CallLine*, Queue>>
       asking_;                            // Each keeps a place while it asks for a permit.
   std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.
   size_t seats_ = 1;

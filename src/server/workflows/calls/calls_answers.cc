@@ -75,7 +75,7 @@ void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
   Open& open = route.open.at(number);
   if (!open.runner) reach_.note_call(route.name, answer.has_come_over_http());
   settle_loans(route, open, answer);
-  route.lane.throttle.pause_until(now + std::min(answer.retry_after, kLongestPause));
+  route.line.throttle.pause_until(now + std::min(answer.retry_after, kLongestPause));
   const bool seems_done = answer.kind == Answer::Kind::kDone;
   if (seems_done) route.has_old_handler = answer.source == Source::kUnmarked;
   // The notes must bear any success out.
@@ -94,8 +94,8 @@ void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
     const uint8_t refusals = partitions_[open.target.shard]->table().at(*called).refusals;
     const auto is_unanswered = [](const auto& it) { return !it.second.doubtful; };
     if (refusals < kMostExcusedRefusals)
-      route.lane.throttle.on_refusal(now, std::ranges::count_if(route.open, is_unanswered));
-    if (refusals == 0) route.lane.throttle.shrink(open.began, now);
+      route.line.throttle.on_refusal(now, std::ranges::count_if(route.open, is_unanswered));
+    if (refusals == 0) route.line.throttle.shrink(open.began, now);
   }
   open.inquiry = std::make_unique<Inquiry>(
       context_,
@@ -127,7 +127,7 @@ void Calls::on_finding(Route& route, uint64_t number, Inquiry::Finding finding) 
 }
 
 void Calls::on_answer(Route& route, uint64_t number, const Answer& answer, bool may_be_overload) {
-  Lane& lane = route.lane;
+  CallLine& line = route.line;
   auto node = route.open.extract(number);
   CHECK(!node.empty());
   Open& open = node.mapped();
@@ -144,10 +144,10 @@ void Calls::on_answer(Route& route, uint64_t number, const Answer& answer, bool 
     lacks_note ? partition->after_notes([this, target = open.target] { end_suspended_call(target); })
                : end_suspended_call(open.target);
   }
-  lane.note_answer(open.queue, answer);
+  line.note_answer(open.queue, answer);
   if (open.is_lingering) {
     const bool has_timed_out = context_.now() >= open.began + open.timeout;
-    lane.end_lingering(context_.now(), answer.may_be_a_crash() && !has_timed_out);
+    line.end_lingering(context_.now(), answer.may_be_a_crash() && !has_timed_out);
   }
   if (answer.kind >= Answer::Kind::kRefused && context_.now() >= route.quiet_until) {
     route.quiet_until = context_.now() + kReportPeriod;
@@ -162,9 +162,9 @@ void Calls::on_answer(Route& route, uint64_t number, const Answer& answer, bool 
   const bool is_excused = excuses(route, open, answer, workflow);
   if (answer.kind >= Answer::Kind::kSuspect && !is_excused)
     return on_failure(route, number, open, answer, true);
-  lane.release(open.queue);
+  line.release(open.queue);
   if (!called) return;
-  if (is_excused) return requeue(lane, open, *called, answer);
+  if (is_excused) return requeue(line, open, *called, answer);
   if (answer.kind == Answer::Kind::kGone) return check_history(open.target, answer.kind);
   partition->after_notes(
       [this, target = std::move(open.target)] { check_history(target, Answer::Kind::kDone); });
@@ -172,8 +172,8 @@ void Calls::on_answer(Route& route, uint64_t number, const Answer& answer, bool 
 
 void Calls::on_failure(Route& route, uint64_t number, const Open& open, const Answer& answer,
                        bool is_recorded) {
-  const auto done = [this, &lane = route.lane, began = open.began, queue = open.queue] {
-    context_.after(began + kLeastFailureTime - context_.now(), [&lane, queue] { lane.release(queue); });
+  const auto done = [this, &line = route.line, began = open.began, queue = open.queue] {
+    context_.after(began + kLeastFailureTime - context_.now(), [&line, queue] { line.release(queue); });
   };
   ++(is_recorded ? failures_ : refusals_);
   ++(is_recorded ? route.failures : route.refusals);
@@ -195,7 +195,7 @@ void Calls::end_suspended_call(const Target& target) {
 }
 
 bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workflow* workflow) {
-  Throttle& throttle = route.lane.throttle;
+  Throttle& throttle = route.line.throttle;
   if (answer.kind != Answer::Kind::kRefused) {
     throttle.on_other_answer();
     if (answer.has_come_over_http()) throttle.on_served_call(context_.now(), route.open.size() + 1);
@@ -227,7 +227,7 @@ bool Calls::repeats_for_other_code(Route& route) {
 bool Calls::takes_for_overload(Route& route, const Open& open, const Workflow* workflow) {
   if (workflow == nullptr || workflow->phase == Phase::kRetrying || workflow->failures >= kMostQuietFailures)
     return false;
-  Throttle& throttle = route.lane.throttle;
+  Throttle& throttle = route.line.throttle;
   throttle.on_error(context_.now());
   if (!throttle.may_be_full(context_.now())) {
     throttle.on_other_answer();
@@ -239,10 +239,10 @@ bool Calls::takes_for_overload(Route& route, const Open& open, const Workflow* w
   return !throttle.is_down();
 }
 
-void Calls::requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& answer) {
+void Calls::requeue(CallLine& line, Open& open, Table::Handle handle, const Answer& answer) {
   Table& table = partitions_[open.target.shard]->table();
   Workflow& workflow = table.at(handle);
-  if (const Route* route = route_for(table, handle); route == nullptr || &route->lane != &lane) {
+  if (const Route* route = route_for(table, handle); route == nullptr || &route->line != &line) {
     table.set_activity(handle, Activity::kIdle);
     return enqueue(*partitions_[open.target.shard], handle, Queue::kWoken);
   }
@@ -253,7 +253,7 @@ void Calls::requeue(Lane& lane, Open& open, Table::Handle handle, const Answer& 
   // A suspect that hangs keeps the one place for a whole timeout. Those that have done so often get keys of
   // their own, so a new suspect doesn't wait for them all.
   const uint32_t key = table.fair_key(handle) + std::bit_width(uint16_t{workflow.failures});
-  lane.push(key, {open.target.shard, workflow.queue, handle});
+  line.push(key, {open.target.shard, workflow.queue, handle});
 }
 
 // The URL may not be a handler's, or the handler may use another cluster, such as a restored copy of this

@@ -1,10 +1,10 @@
-#include "server/ordering/fence_quorum.h"
+#include "server/ordering/barrier_quorum.h"
 
 #include <algorithm>
 
 namespace metalog {
 
-void FenceQuorum::count(Address from, wire::FenceReply reply) {
+void BarrierQuorum::count(Address from, wire::BarrierReply reply) {
   using wire::Authority;
   if (reply.authority != Authority::kVoter && reply.authority != Authority::kLeader) return;
   // Each reply was made after the round began, so a voter's lowest term is the one that says most.
@@ -20,7 +20,7 @@ void FenceQuorum::count(Address from, wire::FenceReply reply) {
   }
 }
 
-std::vector<Address> FenceQuorum::majority() const {
+std::vector<Address> BarrierQuorum::majority() const {
   const std::vector<BootId>& electorate = leaders_reply_.sequencers;
   std::vector<Address> found;
   for (const Vote& vote : votes_) {

@@ -1,16 +1,16 @@
-// Gives fences to nodes that reach the leader, but no majority of the sequencers.
+// Gives barriers to nodes that reach the leader, but no majority of the sequencers.
 #pragma once
 
 #include <deque>
 
-#include "server/ordering/fence_quorum.h"
+#include "server/ordering/barrier_quorum.h"
 #include "server/sequencer/raft/raft.h"
 
 namespace metalog {
 
-class WholeFences {
+class WholeBarriers {
  public:
-  WholeFences(Env& env, const raft::Raft& raft) : env_(env), raft_(raft) {}
+  WholeBarriers(Env& env, const raft::Raft& raft) : env_(env), raft_(raft) {}
 
   // False if the message isn't for it. Nothing is repeated here, since the askers ask again.
   bool receive(Address from, const Message& message);
@@ -20,15 +20,15 @@ class WholeFences {
  private:
   struct Asker {
     Address address{};
-    wire::FenceRequest request;
+    wire::BarrierRequest request;
   };
   struct Round {
     uint64_t number = 0;
     std::vector<Asker> askers;
-    FenceQuorum quorum;
+    BarrierQuorum quorum;
   };
 
-  void on_reply(Address from, wire::FenceReply reply);
+  void on_reply(Address from, wire::BarrierReply reply);
 
   Env& env_;
   const raft::Raft& raft_;

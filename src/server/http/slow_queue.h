@@ -1,5 +1,5 @@
 // A call takes several rounds of its thread, and a round serves every connection that is ready. So a crowd
-// that keeps asking would make each call take seconds. Those in this lane go on only a few in each round.
+// that keeps asking would make each call take seconds. Those in this queue go on only a few in each round.
 #pragma once
 
 #include <boost/asio/any_io_executor.hpp>
@@ -9,7 +9,7 @@
 
 namespace metalog::http {
 
-class SlowLane {
+class SlowQueue {
  public:
   void join(const boost::asio::any_io_executor& executor, std::function<void()> go_on) {
     waiting_.push_back(std::move(go_on));

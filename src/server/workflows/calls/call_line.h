@@ -9,7 +9,7 @@
 
 namespace metalog::dispatcher {
 
-class Lane {
+class CallLine {
  public:
   // The workflow may have been called, or have ended, since it was queued.
   struct Queued {
@@ -19,9 +19,9 @@ class Lane {
   };
 
   // It adds its own pools to `pools`.
-  Lane(const Function& function, const std::string& own_name, Pools& pools);
+  CallLine(const Function& function, const std::string& own_name, Pools& pools);
 
-  // Only a lane that is about to go may outlive this.
+  // Only a line that is about to go may outlive this.
   static void remove_pools(const std::string& name, Pools& pools);
 
   void set_seats(size_t seats) { seats_ = seats; }

@@ -1,4 +1,4 @@
-// Requests that wait for a fence.
+// Requests that wait for a barrier.
 #pragma once
 
 #include <algorithm>
@@ -9,24 +9,24 @@
 
 namespace metalog::engine {
 
-class FenceQueue {
+class BarrierQueue {
  public:
-  explicit FenceQueue(Feed& feed) : feed_(feed) {}
+  explicit BarrierQueue(Feed& feed) : feed_(feed) {}
 
-  void add(Token token) { add(token, feed_.request_fence()); }
+  void add(Token token) { add(token, feed_.request_barrier()); }
   // For one that has its ticket already.
-  void add(Token token, FenceTicket ticket) {
-    CHECK(ticket > feed_.fenced());  // A fence that has passed may predate the request.
+  void add(Token token, BarrierTicket ticket) {
+    CHECK(ticket > feed_.passed_barrier());  // A barrier that has passed may predate the request.
     waiting_.push_back({ticket, token});
   }
 
-  // Calls `pass` for each request whose fence has come. It may add.
+  // Calls `pass` for each request whose barrier has come. It may add.
   template <class T, class Pass>
   void drain(Slots<T>& slots, Pass pass) {
-    // While no fence comes, requests time out and leave their tokens behind.
+    // While no barrier comes, requests time out and leave their tokens behind.
     if (waiting_.size() > 2 * slots.size() + 1024)
       std::erase_if(waiting_, [&](const Waiting& waiting) { return slots.find(waiting.token) == nullptr; });
-    if (std::exchange(drained_, feed_.fenced()) == feed_.fenced()) return;
+    if (std::exchange(drained_, feed_.passed_barrier()) == feed_.passed_barrier()) return;
     due_.clear();
     std::erase_if(waiting_, [&](const Waiting& waiting) {
       if (waiting.ticket <= drained_) due_.push_back(waiting.token);
@@ -42,12 +42,12 @@ class FenceQueue {
   static constexpr size_t kAhead = 4;
 
   struct Waiting {
-    FenceTicket ticket;
+    BarrierTicket ticket;
     Token token = 0;
   };
 
   Feed& feed_;
-  FenceTicket drained_;
+  BarrierTicket drained_;
   std::vector<Waiting> waiting_;
   std::vector<Token> due_;
 };

@@ -1,4 +1,4 @@
-#include "server/ordering/fences.h"
+#include "server/ordering/barriers.h"
 
 #include <algorithm>
 
@@ -16,11 +16,11 @@ constexpr unsigned kFailingAfterTries = 8;
 
 }  // namespace
 
-std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
+std::optional<Barrier> Barriers::on_reply(Address from, wire::BarrierReply reply) {
   if (open_.empty() || reply.round - open_.front().ticket.value >= open_.size()) return std::nullopt;
   const auto round = open_.begin() + static_cast<ptrdiff_t>(reply.round - open_.front().ticket.value);
   CHECK(round->ticket.value == reply.round);
-  Fence fence{round->ticket, reply.commit, round->applied, from, reply.incarnation};
+  Barrier barrier{round->ticket, reply.commit, round->applied, from, reply.incarnation};
   const wire::Timestamp asked = reply.asked;
   const bool is_whole = reply.authority == Authority::kWhole;
   const bool is_sequencers = role_of(from) == Role::kSequencer;
@@ -29,9 +29,9 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
     std::vector<Address> majority = round->quorum.majority();
     if (majority.empty()) return std::nullopt;
     quickest_ = std::move(majority);
-    fence.index = round->quorum.leaders_reply().commit;
-    fence.incarnation = round->quorum.leaders_reply().incarnation;
-    fence.source = round->quorum.leader();
+    barrier.index = round->quorum.leaders_reply().commit;
+    barrier.incarnation = round->quorum.leaders_reply().incarnation;
+    barrier.source = round->quorum.leader();
   }
   if (is_sequencers) env_.peers.answered(from, asked);
   relies_on_leader_ = is_whole && is_sequencers;
@@ -39,28 +39,28 @@ std::optional<Fence> Fences::on_reply(Address from, wire::FenceReply reply) {
   failures_ = 0;
   // While answers keep coming, the later rounds are only queueing behind this one.
   retry_at_ = open_.empty() ? kNever : env_.now + timeout(0);
-  return fence;
+  return barrier;
 }
 
-// Frames show a queue at the next node sooner, and only fences show the way beyond it.
-Duration Fences::timeout(unsigned failures) const {
+// Frames show a queue at the next node sooner, and only barriers show the way beyond it.
+Duration Barriers::timeout(unsigned failures) const {
   const Address next = upstream_.current();
   return std::max(env_.peers.timeout(role_of(next), failures), env_.frames.timeout(next, failures));
 }
 
-void Fences::ask(const Round& round) {
-  const wire::FenceRequest request{env_.boot, round.ticket.value, wire::Timestamp::of(env_.now)};
+void Barriers::ask(const Round& round) {
+  const wire::BarrierRequest request{env_.boot, round.ticket.value, wire::Timestamp::of(env_.now)};
   std::vector<Address>& relays = upstream_.to_test();
   if (upstream_.through_relay()) {
     relays.push_back(upstream_.current());
-    if (failures_ > 0) upstream_.on_late_fence();
+    if (failures_ > 0) upstream_.on_late_barrier();
   } else {
     const bool lacks_majority = failures_ > 0 || relies_on_leader_;
     const bool widely = lacks_majority || round.ticket.value % kRoundsForEachWideOne == 0 ||
                         std::ranges::find(quickest_, upstream_.current()) == quickest_.end();
     for (const Address sequencer : widely ? upstream_.sequencers() : quickest_) env_.send(sequencer, request);
     if (lacks_majority && upstream_.connected())
-      env_.send(upstream_.current(), wire::WholeFenceRequest{request});
+      env_.send(upstream_.current(), wire::WholeBarrierRequest{request});
   }
   std::ranges::sort(relays);
   relays.erase(std::unique(relays.begin(), relays.end()), relays.end());
@@ -72,13 +72,13 @@ void Fences::ask(const Round& round) {
 }
 
 // A round begins when its request can leave, so it serves all who came while the frame gathered.
-Time Fences::next_start() const {
+Time Barriers::next_start() const {
   if ((!wanted_ && upstream_.to_test().empty()) || open_.size() == kMaxOpenRounds) return kNever;
   if (failures_ > 0) return began_at_ + timeout(failures_ - 1) / 2;
   return env_.frames.ready_at(upstream_.current());
 }
 
-void Fences::begin_round() {
+void Barriers::begin_round() {
   CHECK(open_.empty() || open_.back().ticket + 1 == next_);
   if (open_.empty()) retry_at_ = env_.now + timeout(0);
   open_.push_back({next_, state_.index()});
@@ -88,14 +88,14 @@ void Fences::begin_round() {
   ask(open_.back());
 }
 
-bool Fences::failing() const {
+bool Barriers::failing() const {
   return !open_.empty() && failures_ >= kFailingAfterTries && env_.now - failing_since_ >= kFailingAfter;
 }
 
-Time Fences::poll() {
+Time Barriers::poll() {
   if (open_.empty()) retry_at_ = kNever;
   const bool overdue = env_.now >= retry_at_;
-  // Without a leader, or before the first epoch, no one gets a fence.
+  // Without a leader, or before the first epoch, no one gets a barrier.
   if (failures_ == 0 || !upstream_.connected() || (overdue && !state_.in_use())) failing_since_ = env_.now;
   if (overdue) retry_at_ = env_.now + timeout(++failures_);
   const Time start = next_start();

@@ -1,4 +1,4 @@
-#include "server/workflows/calls/lane.h"
+#include "server/workflows/calls/call_line.h"
 
 #include <numeric>
 
@@ -15,7 +15,7 @@ constexpr Bytes kLingerersMark = "lingering/";
 
 }  // namespace
 
-Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
+CallLine::CallLine(const Function& function, const std::string& own_name, Pools& pools)
     : throttle(function.concurrency),
       concurrency_(function.concurrency),
       places_(pools.try_emplace(text(kPlaces, function.name()), own_name, concurrency_).first->second),
@@ -24,29 +24,29 @@ Lane::Lane(const Function& function, const std::string& own_name, Pools& pools)
           pools.try_emplace(text(kLingerersMark, function.name()), own_name, 1, Pool::Idle::kFreed)
               .first->second) {}
 
-void Lane::remove_pools(const std::string& name, Pools& pools) {
+void CallLine::remove_pools(const std::string& name, Pools& pools) {
   for (const Bytes kind : {kPlaces, kSuspectsPlace, kLingerersMark}) pools.erase(text(kind, name));
 }
 
-void Lane::set_concurrency(size_t concurrency) {
+void CallLine::set_concurrency(size_t concurrency) {
   concurrency_ = concurrency;
   places_.set_limit(concurrency);
   throttle = Throttle(concurrency);
 }
 
-void Lane::erase_if(const std::function<bool(const Queued&)>& test) {
+void CallLine::erase_if(const std::function<bool(const Queued&)>& test) {
   for (FairQueue<Queued>& queue : queues_) queue.erase_if(test);
 }
 
-size_t Lane::backlog() const {
+size_t CallLine::backlog() const {
   size_t sum = 0;
   for (const FairQueue<Queued>& queue : queues_) sum += queue.size();
   return sum;
 }
 
-uint32_t Lane::busy() const { return std::reduce(busy_.begin(), busy_.end()); }
+uint32_t CallLine::busy() const { return std::reduce(busy_.begin(), busy_.end()); }
 
-size_t Lane::ready(Queue queue) const {
+size_t CallLine::ready(Queue queue) const {
   const auto up_to = [&](size_t most) {
     return std::min(queued(queue), most - std::min<size_t>(most, busy(queue)));
   };
@@ -62,12 +62,12 @@ size_t Lane::ready(Queue queue) const {
   return is_groups_turn || lingerers_mark_.may_be_used_elsewhere() ? 0 : up_to(1);
 }
 
-void Lane::note_call(Queue queue) {
+void CallLine::note_call(Queue queue) {
   if (queue == Queue::kSuspects) group_turns_ = group_size_;
   if (queue == Queue::kSpareSuspects && group_turns_ > 0) --group_turns_;
 }
 
-void Lane::note_answer(Queue queue, const Answer& answer) {
+void CallLine::note_answer(Queue queue, const Answer& answer) {
   if (queue != Queue::kSpareSuspects) return;
   if (answer.may_be_a_crash()) {
     group_size_ = 1;
@@ -77,7 +77,7 @@ void Lane::note_answer(Queue queue, const Answer& answer) {
 }
 
 // They may hang until their timeout, so they get only an eighth of the places.
-bool Lane::begin_lingering(Time now) {
+bool CallLine::begin_lingering(Time now) {
   if (now < linger_from_ ||
       lingering_ >= std::max<size_t>(concurrency_ / 8 / seats_, concurrency_ >= 8 ? 1 : 0))
     return false;
@@ -85,12 +85,12 @@ bool Lane::begin_lingering(Time now) {
   return true;
 }
 
-void Lane::end_lingering(Time now, bool has_crashed) {
+void CallLine::end_lingering(Time now, bool has_crashed) {
   CHECK(lingering_-- > 0);
   if (has_crashed) linger_from_ = now + kCrashMemory;
 }
 
-std::optional<Lane::Queued> Lane::take(Time now) {
+std::optional<CallLine::Queued> CallLine::take(Time now) {
   if (busy() >= std::min<size_t>(places_.room(), throttle.window(now))) return std::nullopt;
   for (size_t left = kQueues; left > 0; --left) {
     const auto queue = static_cast<Queue>(turn_++ % kQueues);
@@ -99,7 +99,7 @@ std::optional<Lane::Queued> Lane::take(Time now) {
   return std::nullopt;
 }
 
-void Lane::report_demand(Time now) {
+void CallLine::report_demand(Time now) {
   const uint32_t taken = std::min(busy(Queue::kSuspects) + busy(Queue::kSpareSuspects) - lingering_, 1U);
   lingerers_mark_.set_demand(std::min(lingering_, 1U), lingering_, now);
   suspects_place_.set_demand(taken, taken + queued(Queue::kSuspects) + queued(Queue::kSpareSuspects), now);

@@ -1,19 +1,19 @@
-// Counts the sequencers' replies to one round of a fence.
+// Counts the sequencers' replies to one round of a barrier.
 #pragma once
 
 #include "common/wire/feed.h"
 
 namespace metalog {
 
-class FenceQuorum {
+class BarrierQuorum {
  public:
   // The reply must have been made after the round began.
-  void count(Address from, wire::FenceReply reply);
+  void count(Address from, wire::BarrierReply reply);
   // A leader and those of its voters that know no higher term, once they are a majority. Until then empty.
   std::vector<Address> majority() const;
 
   // These are for after that.
-  const wire::FenceReply& leaders_reply() const { return leaders_reply_; }
+  const wire::BarrierReply& leaders_reply() const { return leaders_reply_; }
   Address leader() const { return leader_; }
 
  private:
@@ -24,7 +24,7 @@ class FenceQuorum {
   };
 
   std::vector<Vote> votes_;
-  wire::FenceReply leaders_reply_;
+  wire::BarrierReply leaders_reply_;
   Address leader_{};
 };
 
