@@ -33,3 +33,7 @@ Pacing the engine's writes to its clients was not built. Nor were relays that ar
 ## Losing an engine
 One run of `lost-engine` on one busy machine: 6 engines, 12 storage nodes, TLS, and 600 overlapped steps a second. Its history had no breach.
 The rack's longest wait was 48 ms when its engine was stopped and 52 ms when it was killed, against 46 in calm. When it was paused the wait was 1,045 ms, which is the clients' silence limit.
+
+## The rules in detail, as of 0.6.0
+
+An engine that serves a whole rack fills its own frames. So in a cluster with no relays, at least 12 storage loops and engines in at least six domains, each engine takes gateways as a relay would.

@@ -67,3 +67,6 @@ connections to the replicas. In a large cluster, relays and storage loops hold b
 ## The rules in detail, as of 0.6.0
 
 A relay that can't connect to any replica of some shard tells its engines, which then reach that shard through the spare or directly. If connections to a cluster's only relay keep breaking, a node stays away from it for up to half a minute at a time.
+
+If no relay serves, nodes talk to the sequencers and replicas directly. Hundreds of engines that did so at once would swamp the leader, so each first waits for a random time that grows with their number.
+A cluster of 600 engines that loses all its relays serves again after 2 to 8 s.

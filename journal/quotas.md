@@ -35,3 +35,7 @@ In a cluster with tokens, a storage loop keeps its last room from the tenant tha
 A tenant gets `disk_full` once its part of that room is larger than what is still free, until some has been freed. The loop [counts as full](../docs/monitoring.md#full-disks) then, or once half of that room is used, but it still takes the other tenants' records.
 
 That only gives you time to trim. Each further tenant that grows takes a quarter to a half of what is left, and so does the same one after the node restarts.
+
+Each engine loop counts the calls and the appended bytes of the tenants that have a [quota](../docs/quotas.md), and reports them to the leading sequencer. The answer says how much of the rate the loop may use.
+It comes once the report's bytes are committed. The metalog also keeps each loop's last report number, so a new leader knows a repeat.
+The primary refuses a full tenant's appends only after it has checked their request IDs, so a repeat still gets its answer.
