@@ -102,3 +102,6 @@ A release that knows no such file would ignore it. So the folder's label has the
 - **No function is called** until you run `metalog functions resume`, whether it is registered or in the file. So you can first cancel the workflows that must not go on, and a restored copy doesn't call production. Registering doesn't end that, though a new prefix that no paused function covers is served at once.
 - **An engine or a relay** that kept running halts. Start it again.
 - **A host that was left out** never serves together with the restored ones, and `status` says so. Restore it with `--join` and the ID that `status` shows. If that backup is gone, move its folders aside, and it refills.
+
+Nothing is served at version 1, so only its readers are left. No barrier passes, storage leaves its disk alone, and the leader only changes members until every engine of the file, and every other node that it hears, supports version 2. It then raises the version by itself, and so does a restore.
+The version is in the metalog: roles have it as `State::version()`, and clients of the log get it from a status.
