@@ -45,6 +45,23 @@ Tables whose cells were whole paragraphs became lists or prose. They had invited
 
 Running the pages found that the first example of the HTTP page read the wrong column of `metalog status`, and that the help of `workflows cancel` still gave the old rule for steps.
 
+## The third time, for 0.6.0
+The README and all pages under `docs/`, the protocols' included, had 47,082 words at 0.5.0 by `wc -w`, and then grew to 57,340. About 2,850 of that was new pages. Most of the rest was again a clause for each fix.
+The aim was 47,000, and the result was about 46,800.
+
+| what became of the words | about |
+| --- | --- |
+| cut, since another page or a command's help says the same, or they were older releases' figures that the journal has | 2,500 |
+| moved to pages for developers: [the handler's protocol](../clients/handler-protocol.md), [`bench/`](../bench/README.md) and [the fault runs](../tests/faults/README.md) | 2,350 |
+| moved to the journal, under "The rules in detail, as of 0.6.0" in each decision's entry, and below | 5,700 |
+
+So only a quarter is gone from the repository. The guides' sentences were short already, and nearly each stated a fact that still holds. What could be gained was to put the rule and the safe pattern where a reader looks, and the rare case elsewhere.
+
+Moving rare cases from the guides to the protocols' pages was not taken, since those had grown the most, by nearly half. Nor was moving the client protocol or the checker's format out of `docs/`. That would have lowered the count, and shortened nobody's reading.
+
+A second reading of the shorter guides found several promises that had gone with the clauses around them, such as that a cancel reaches a marked step however late it begins. They were put back. `promises.md` wasn't shortened.
+It also found two stale statements: the table of formats gave a backup's version as 4, and the architecture had witnesses sync after the sequencers.
+
 ## Details that left the pages for 0.6.0
 These held at that release, and fit no other entry. A user hardly meets them, or is told by the message that comes with them.
 

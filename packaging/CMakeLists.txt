@@ -18,6 +18,8 @@ install(FILES alerts.yml DESTINATION share/metalog COMPONENT server)
 install(DIRECTORY ../docs ../journal DESTINATION share/doc/metalog COMPONENT server)
 install(DIRECTORY ../bench ../examples ../models ../tests DESTINATION share/doc/metalog COMPONENT server
         FILES_MATCHING PATTERN README.md)
+install(FILES ../clients/handler-protocol.md ../clients/workflow-format.md DESTINATION share/doc/metalog/clients
+        COMPONENT server)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/metalog COMPONENT server)
 install(FILES ../LICENSE DESTINATION share/doc/metalog RENAME copyright COMPONENT server)
 

@@ -21,7 +21,7 @@ volumeSize: 100Gi
 
 # Further tables of cluster.toml, such as retention, storage and backup.
 settings: {}
-#  retention: { age: 7d }
+#  retention: { age: 7d, size: 50GB }
 #  backup: { url: "s3://bucket/log", region: eu-west-1 }
 functions: []
 #  - { prefix: shipment/, url: "https://ship.example.com/workflows" }
