@@ -1039,6 +1039,6 @@ all markers and held files first, and then the logs in step, always from the sha
 
 **Fix:** A restore whose carried erasures spare anything reads each shard once more, finds the numbers of the entries that match, and erases those up to `upto` as it writes them. A further tag's hold could have shown such a link in a live cluster too. So from the third version on, the digest covers the further tags. A hold on one of those refuses the second append.
 
-**Left:** Each host erases by what it carries itself, and a standby's storage is written before its promotion's erasures are known. Mending both needs the purge to find numbers. Refusing to spare held copies would have ended it all, but takes a feature away.
+**Left:** Each host erased by what it carried itself, and a standby's storage is written before its promotion's erasures are known. [The numbers in the list](erasures.md#twin-of-a-held-copy-keeps-its-data) ended both, and this search now serves only lists that lack them.
 
 **Test:** `ErasedTwin.*`. No story has a link that is still open at the cut, and the live case has only the digests' test.

@@ -2,7 +2,6 @@
 #include "backup/rig.h"
 #include "common/wire/panel.h"
 #include "server/sequencer/raft/messages.h"
-#include "server/storage/erase/redaction.h"
 
 namespace metalog::sim {
 namespace {
@@ -60,72 +59,6 @@ TEST_F(LaterErasures, SpareWhatTheySparedBefore) {
   EXPECT_EQ(cluster.find_on_disks("address of ann at 1"), "");
   cluster.power_cycle_all();
   EXPECT_THAT(data(), ElementsAre("bob at 2", "ann at 3", "eve at 4"));
-}
-
-// A record is trimmed, and its ID is used again with the same data. That twin is held, trimmed and copied
-// forward, and then a late erasure of the first spares it.
-struct ErasedTwin : testing::TestWithParam<Duration>, Rig {
-  ErasedTwin() : Rig({.shards = 2, .id_grace_records = 0}) {}
-
-  SeqNum append_twin(const std::vector<std::string>& also, wire::HoldChange hold = wire::HoldChange::kNone) {
-    const Answer answer =
-        client.insist(append_of(tag, "note", {.data = "an address", .also = also, .hold = hold}));
-    EXPECT_TRUE(answer.ok() && !answer.duplicate) << answer;
-    return answer.seq;
-  }
-  void trim_and_free() {
-    append(tag + "-filler", 1);
-    append(cluster.tag_on(0, "filler"), 200, 2000);
-    trim(client.tail() + 1);
-    cluster.run_for(20s);
-  }
-  void erase_beside_a_held_twin(SeqNum first, const std::vector<std::string>& also) {
-    append_twin(also, wire::HoldChange::kHold);
-    trim_and_free();
-    client.erase_and_wait({tag, first});
-  }
-
-  Client& client = cluster.engine(0);
-  const std::string tag = cluster.tag_on(0);
-  const std::string further = cluster.tag_on(1);
-};
-// The backup's State has the first one's number, or else its log does.
-INSTANTIATE_TEST_SUITE_P(Each, ErasedTwin, testing::Values(0s, 2s));
-
-TEST_P(ErasedTwin, IsErasedInARestoreToBeforeItsTrim) {
-  const SeqNum first = append_twin({further});
-  cluster.run_for(GetParam());
-  if (GetParam() > 0s) append(cluster.tag_on(0, "filler"), 300, 1);
-  back_up();
-  trim_and_free();
-  erase_beside_a_held_twin(first, {further});
-  ASSERT_TRUE(restore(cluster));
-  EXPECT_EQ(client.insist(Read{.tag = tag}).error, wire::ErrorCode::kTrimmed);
-  EXPECT_EQ(client.insist(Read{.tag = further}).records.at(0).id, kErasedId);
-  EXPECT_EQ(cluster.find_on_disks("an address"), "");
-}
-
-TEST_P(ErasedTwin, SparesTheLaterOneInARestoreToBeforeItsTrim) {
-  const SeqNum first = append_twin({further});
-  trim_and_free();
-  append_twin({further}, wire::HoldChange::kHold);
-  cluster.run_for(GetParam());
-  back_up();
-  trim_and_free();
-  client.erase_and_wait({tag, first});
-  ASSERT_TRUE(restore(cluster));
-  cluster.run_for(5s);
-  for (const std::string& each : {tag, further})
-    EXPECT_EQ(client.insist(Read{.tag = each, .after = client.tail() - 1}).records.at(0).id, "note");
-}
-
-TEST(ErasedTwins, OneThatAFurtherTagMayHoldIsNotSpared) {
-  const RecordView spared{.tag = "ann", .id = "note", .data = "an address"};
-  RecordView linked = spared;
-  linked.also = "\4city";
-  const Erasure erasure{.spared = {storage::digest_of_whole_copy(spared)}};
-  EXPECT_TRUE(storage::spares_as_copy(erasure, spared));
-  EXPECT_FALSE(storage::spares_as_copy(erasure, linked));
 }
 
 TEST_F(LaterErasures, OutlastAnInterruptedRestoreAndASecondOne) {

@@ -33,7 +33,7 @@ struct Erasure {
   TagKey tag;
   SeqNum upto;
   Boundary boundary;
-  std::vector<uint64_t> spared;  // The rising digests of the records past `upto` and before the boundary.
+  std::vector<uint64_t> spared;  // The records past `upto` and before the boundary: see erase/spared.h.
 };
 
 }  // namespace metalog

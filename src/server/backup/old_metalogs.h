@@ -97,7 +97,8 @@ class OldMetalogs {
   std::map<Address, Coverage> coverage_;
 };
 
-// The shards will use the numbers, epochs and offsets past the cut again, for records that must stay.
+// The shards will use the numbers, epochs and offsets past the cut again, for records that must stay. And
+// a record past the cut must not be spared, since its twin may lie before it.
 Erasure limited_to(const State& cut, Erasure erasure);
 
 }  // namespace metalog::backup

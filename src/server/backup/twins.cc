@@ -2,6 +2,7 @@
 
 #include "server/backup/pieces.h"
 #include "server/storage/erase/redaction.h"
+#include "server/storage/erase/spared.h"
 
 namespace metalog::backup {
 namespace {
@@ -16,7 +17,7 @@ class TwinSearch {
         hasher_(manifest.state.hasher(manifest.cluster)),
         next_record_(manifest.shards[shard].base.extent.records) {
     for (const Erasure& erasure : erasures) {
-      if (!erasure.spared.empty()) sparing_[erasure.tag] = &erasure;
+      if (!erasure.spared.empty() && !storage::has_details(erasure)) sparing_[erasure.tag] = &erasure;
     }
   }
 

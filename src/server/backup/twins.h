@@ -1,6 +1,5 @@
-// An erasure names a held copy that it spares by its content, and so spares that record's earlier twins in a
-// log too. Those were trimmed by then, but a restore brings them back. So the restore erases them by their
-// numbers.
+// A plain list of spared records, as release 0.5.0 knows it, doesn't tell a held copy from its twins (see
+// storage/erase/spared.h). So a restore that carries such a list erases the twins by their numbers.
 #pragma once
 
 #include <set>
@@ -11,7 +10,7 @@
 namespace metalog::backup {
 
 // The offsets of the shard's records and links that one of the erasures spares, though it reaches their
-// number. Blocks. It reads the shard only if they spare anything.
+// number. Blocks. It reads the shard only if one of them has such a list.
 Result<std::set<Offset>> find_twins(Disk& folder, const Manifest& manifest, ShardId shard,
                                     const std::vector<Erasure>& erasures);
 

@@ -64,8 +64,11 @@ void Eraser::on_boundary(Address from, wire::TellBoundary told) {
   }
   if (!told.erasure) {
     return refuse(told.commander, ErrorCode::kConflict,
-                  "`upto` is too old to tell the tag's later records from those to erase. A later one "
-                  "erases those too");
+                  text("`upto` is too old to tell the tag's later records from those to erase. A later one "
+                       "erases those too",
+                       tip.version() < kThirdClusterVersion
+                           ? ". If a hold keeps them, this one may work after `metalog upgrade finalize`"
+                           : ""));
   }
   if (told.erasure->upto <= tip.tail() && gathered_.size() < kMaxGathered)
     gathered_.push_back({told.commander, std::move(*told.erasure)});

@@ -52,7 +52,7 @@ void Boundaries::tell(Search& search, Progress progress) {
   // The engine asks again.
   if (progress == Progress::kTooOld && !names_nothing && search.may_be_repeat) return;
   if (progress == Progress::kErased || names_nothing) told.erased = search.erasure.tag;
-  std::ranges::sort(search.erasure.spared);
+  search.erasure.spared = pack_spared(std::move(search.spared), search.spares_copies && may_give_details());
   if (progress == Progress::kDone) told.erasure = std::move(search.erasure);
   told.is_foreign = progress == Progress::kForeign;
   for (const auto& [commander, asker] : search.askers) {
@@ -86,14 +86,16 @@ Boundaries::Progress Boundaries::advance(Search& search) {
             ? posting.id_hash != 0
             : !may_be_further({posting.id_hash, posting.id_check})) {
       if (HeldFile::has_only_id(posting.location)) return Progress::kTooOld;
+      if (const Progress progress = is_copy(posting.location) ? admit_copies(search) : Progress::kDone;
+          progress != Progress::kDone)
+        return progress;
       if (look_at(search, posting) != Lookup::kReady) return Progress::kWaiting;
       read_bytes += posting.location.size_bytes;
     }
     search.searched = posting.seq;
   }
   context_.wake_at(context_.env.now);
-  const bool has_enough =
-      search.narrowing ? search.narrowing->is_final() : erasure.spared.size() > kMaxSpared;
+  const bool has_enough = search.narrowing ? search.narrowing->is_final() : search.spared.size() > kMaxSpared;
   return postings_.empty() || has_enough ? turn_round(search) : Progress::kWaiting;
 }
 
@@ -109,9 +111,10 @@ Boundaries::Progress Boundaries::turn_round(Search& search) const {
     search.searched = erasure.upto;
     return Progress::kWaiting;
   }
-  if (erasure.spared.size() <= kMaxSpared) return Progress::kDone;
+  if (search.spared.size() <= kMaxSpared) return Progress::kDone;
   if (std::exchange(search.is_narrowed, true)) return Progress::kTooOld;
-  erasure.spared = {};
+  search.spared = {};
+  search.spares_copies = false;
   search.narrowing.emplace();
   search.searched = {};
   return Progress::kWaiting;
@@ -152,15 +155,31 @@ Lookup Boundaries::find_loss(const TagKey& tag, const Hold& hold, SeqNum first, 
   return lookup;
 }
 
+// The records that a tag still has all have different IDs.
+Boundaries::Progress Boundaries::admit_copies(Search& search) {
+  if (!search.spares_copies && !may_give_details()) {
+    Hold hold;
+    bool lost = false;
+    if (history_.hold(search.erasure.tag, hold) != Lookup::kReady ||
+        find_loss(search.erasure.tag, hold, SeqNum(1), lost) != Lookup::kReady)
+      return Progress::kWaiting;
+    if (lost) return Progress::kTooOld;
+  }
+  search.spares_copies = true;
+  return Progress::kDone;
+}
+
 Lookup Boundaries::look_at(Search& search, const Posting& posting) {
   Erasure& erasure = search.erasure;
   Entry entry;
   Batch batch;
   Lookup lookup = history_.read(erasure.tag, posting, entry);
   if (lookup != Lookup::kReady || entry.record.tag != search.tag) return lookup;
+  const auto spare = [&](uint64_t digest) {
+    search.spared.push_back({digest, posting.seq, hash_of_further_tags(entry.record)});
+  };
   if (is_copy(posting.location)) {
-    const bool is_whole = context_.state().version() >= kThirdClusterVersion;
-    erasure.spared.push_back(is_whole ? digest_of_whole_copy(entry.record) : digest_of_copy(entry.record));
+    spare(digest_of_copy(entry.record));
     return lookup;
   }
   if (lookup = context_.log.find_batch(posting.location.position, batch); lookup != Lookup::kReady)
@@ -168,7 +187,7 @@ Lookup Boundaries::look_at(Search& search, const Posting& posting) {
   if (search.narrowing) {
     search.narrowing->add(entry, batch, posting.seq <= erasure.upto);
   } else if (!search.is_narrowed || reaches(erasure.boundary, entry, batch)) {
-    erasure.spared.push_back(digest_of(entry, batch));
+    spare(digest_of(entry, batch));
   }
   return lookup;
 }

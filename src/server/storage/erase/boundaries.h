@@ -6,6 +6,7 @@
 
 #include "server/storage/erase/erased_tags_copy.h"
 #include "server/storage/erase/narrow_boundary.h"
+#include "server/storage/erase/spared.h"
 #include "server/storage/replica/key_owners.h"
 
 namespace metalog::storage {
@@ -38,14 +39,19 @@ class Boundaries {
     bool is_narrowed = false;
     std::deque<std::pair<wire::Commander, Address>> askers;  // The leader, or a relay.
     bool may_be_repeat = false;  // The erased tags were still being copied when it looked at them.
+    std::vector<SparedRecord> spared;
+    bool spares_copies = false;
   };
 
+  bool may_give_details() const { return context_.state().version() >= kThirdClusterVersion; }
   Progress advance(Search& search);
   void tell(Search& search, Progress progress);
   // The next ones, into `postings_`.
   Progress find_postings(Search& search);
   // Whether the tag may have had a record from `first` on that can't be read any more.
   Lookup find_loss(const TagKey& tag, const Hold& hold, SeqNum first, bool& lost);
+  // Done unless the list would have to be plain, and a copy may have a twin.
+  Progress admit_copies(Search& search);
   Lookup look_at(Search& search, const Posting& posting);
   // Goes on from the end of the records, or from too many of them.
   Progress turn_round(Search& search) const;

@@ -1,5 +1,6 @@
 #include "server/storage/erase/redaction.h"
 
+#include "server/storage/erase/spared.h"
 #include "server/storage/holds/held_file.h"
 
 namespace metalog::storage {
@@ -11,8 +12,8 @@ bool is_redacted(const Entry& entry) {
 }
 
 bool spares(const Erasure& erasure, const Entry& entry, const Batch& batch) {
-  return !erasure.spared.empty() && (std::ranges::binary_search(erasure.spared, digest_of(entry, batch)) ||
-                                     spares_as_copy(erasure, entry.record));
+  return !erasure.spared.empty() &&
+         (is_spared(erasure, digest_of(entry, batch), entry.record) || spares_as_copy(erasure, entry.record));
 }
 
 // For a record or a link of the erasure's tag.
@@ -34,13 +35,8 @@ uint64_t digest_of(const Entry& entry, const Batch& batch) {
 
 uint64_t digest_of_copy(const RecordView& record) { return hash64(record.data, hash64(record.id)); }
 
-uint64_t digest_of_whole_copy(const RecordView& record) {
-  return hash64(record.also, digest_of_copy(record));
-}
-
 bool spares_as_copy(const Erasure& erasure, const RecordView& record) {
-  return std::ranges::binary_search(erasure.spared, digest_of_copy(record)) ||
-         std::ranges::binary_search(erasure.spared, digest_of_whole_copy(record));
+  return is_spared(erasure, digest_of_copy(record), record);
 }
 
 bool Redactor::covers_record(const Entry& record, const Batch& batch, Offset offset) const {

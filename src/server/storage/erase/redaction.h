@@ -13,13 +13,8 @@ namespace metalog::storage {
 // Names a record and its links among all entries of its home tag, even beside an earlier one with the same
 // bytes. Only a record without links needs its batch.
 uint64_t digest_of(const Entry& entry, const Batch& batch = {});
-// The same for a held copy, which has lost its place. It also names any earlier record with that ID and data.
-// Erasures have these in the second cluster version.
+// The same for a held copy, which has lost its place. It also names the record's twins: see spared.h.
 uint64_t digest_of_copy(const RecordView& record);
-// From the third on they have these, which name only a *twin*: an earlier record that also has the same
-// further tags. A hold on any of them keeps the ID, so no twin can be read unless a restore brings it back.
-uint64_t digest_of_whole_copy(const RecordView& record);
-// Whether the erasure has either digest of it.
 bool spares_as_copy(const Erasure& erasure, const RecordView& record);
 
 // What the log is told of each record's and link's home tag.
