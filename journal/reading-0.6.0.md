@@ -79,4 +79,4 @@ The seventh timed case to fail, `carried-chain-stops-a-paced-batch-without-its-r
 ## The recorder and the simulator at 9476ba63
 Of the recorder's seeds 91000 to 91039, 37 were clean, beside a sweep of the simulator. Two raised an alarm, and both had a capacity of 32 MiB. In 91023 held records had half of a shard's room, so a schedule stayed overdue. In 91032 a restore was refused for lack of room. Neither gave a wrong answer, and neither is traced. 91034 had no verdict after six minutes, and was ended.
 
-Of the simulator's seeds 30000000 to 30099999, one stalled. In 30074259 each leader steps down within a second, since too few sequencers answer and sync. That isn't traced either.
+Of the simulator's seeds 30000000 to 30099999, one stalled. In 30074259 each leader steps down within a second, since too few sequencers answer and sync. That was [a late echo](bugs/ordering.md#deaf-peers-repeat-a-late-echo).

@@ -126,6 +126,21 @@ TEST_F(FramesTest, OneFarPeerTakesNoFramesFromTheOthersAndWaitsNoLongerForThem) 
   EXPECT_LT(far.env().frames.ready_at(storage.address()) - far.env().now, 20ms);
 }
 
+TEST_F(FramesTest, PeersThatWentDeafAfterALateFrameSlowNoOther) {
+  sim::Host& hearing = add(Role::kRelay);
+  const std::vector<sim::Host*> deaf{&add(Role::kRelay), &add(Role::kRelay)};
+  for (sim::Host* relay : deaf) relay->pause(), storage.send(relay->address(), Ping{});
+  world.run_for(2s);
+  for (sim::Host* relay : deaf) relay->resume(), world.network().block(storage, *relay);
+  for (int round = 0; round < 300; ++round) {
+    for (sim::Host* relay : {deaf[0], deaf[1], &hearing}) {
+      relay->send(storage.address(), Ping{true});
+      world.run_for(3ms);
+    }
+  }
+  EXPECT_LT(hearing.env().frames.timeout(storage.address()), 3 * kRoundTrip);
+}
+
 TEST_F(FramesTest, ATimeoutOutlastsTheSlowestAnswerAndDoubles) {
   sim::Host& relay = add(Role::kRelay);
   const Frames& frames = relay.env().frames;
