@@ -1042,3 +1042,17 @@ all markers and held files first, and then the logs in step, always from the sha
 **Left:** Each host erased by what it carried itself, and a standby's storage is written before its promotion's erasures are known. [The numbers in the list](erasures.md#twin-of-a-held-copy-keeps-its-data) ended both, and this search now serves only lists that lack them.
 
 **Test:** `ErasedTwin.*`. No story has a link that is still open at the cut, and the live case has only the digests' test.
+
+## point-outgrows-its-cluster
+
+**A restore refused a continuous backup's point on hosts with the same `storage.capacity`**
+
+**Found by:** The recorder's seed 91032. With a capacity of 32 MiB that a benchmark kept full, six of nine points were refused, and the newest was one of them.
+
+**Cause:** A point has all the log since its bases, which are renewed some time after a trim. So it is larger than the cluster was, and the restore allowed only a sixteenth more.
+
+**Fix:** Only the log above the point's trim counts against the capacity. The rest needs room on the disk, and the node frees it once it runs.
+
+**Left:** The disk itself must have that room. A restore can't skip the trimmed log, since the markers and held records of that part are made from it.
+
+**Test:** `RestoredLog.MayPassItsCapacityByWhatItsPointHasTrimmed`, which failed without the fix.

@@ -1,5 +1,5 @@
 // A restored cluster's disks, and its retention by size.
-#include "backup/rig.h"
+#include "backup/bucket_rig.h"
 #include "server/backup/restored_placement.h"
 
 namespace metalog::sim {
@@ -139,6 +139,27 @@ struct ClusterAtItsCapacity : FullCluster {
 };
 
 TEST_F(ClusterAtItsCapacity, IsRestoredWithTheSameSetting) { fill_and_restore(900'000); }
+
+TEST(RestoredLog, MayPassItsCapacityByWhatItsPointHasTrimmed) {
+  BucketRig rig({.shards = 2, .log = {.capacity_bytes = 4 * kMiB}, .id_grace_records = 0});
+  rig.continuous.copying = {};
+  rig.continuous.object_bytes = kMiB;
+  rig.continuous.trim_delay = 1h;
+  rig.add_copier();
+  for (int round = 0; round < 6; ++round) {
+    rig.trim(rig.cluster.engine(0).tail() + 1);
+    rig.cluster.run_for(2s);
+    rig.append(text("round/", round), 30, 60'000);
+    ASSERT_TRUE(rig.catch_up());
+  }
+  ASSERT_TRUE(rig.download());
+  SimCluster target(rig.same_shape());
+  const Status restored = rig.restore(target);
+  ASSERT_TRUE(restored) << restored.failure().message;
+  EXPECT_EQ(target.engine(0).insist(Read{.tag = "round/5"}).records.size(), 30U);
+  target.run_for(5s);
+  EXPECT_TRUE(target.engine(0).append("round/5", "later", {.data = std::string(60'000, 'd')}).ok());
+}
 
 TEST(RestoredLog, IsRefusedFarPastItsCapacity) {
   Rig rig({.shards = 1});

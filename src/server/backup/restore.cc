@@ -74,11 +74,18 @@ class SequencerRestore final : public Restore {
   raft::Log log_;
 };
 
-// A replica goes a little past its limits before it counts as full, and its backup must still fit.
-LogOptions with_slack(LogOptions options) {
-  if (options.capacity_bytes != 0) options.capacity_bytes += options.capacity_bytes / 16 + kMaxBatchBytes;
+// A replica goes a little past its limits before it counts as full, and its backup must still fit. A point
+// also has the log that was trimmed since its bases, which the node will free, so that counts against the
+// disk alone.
+LogOptions bound_by_disk(LogOptions options) {
+  options.capacity_bytes = 0;
   options.reserve_percent = 50;
   return options;
+}
+
+bool is_past_capacity(const LogOptions& options, uint64_t untrimmed_bytes) {
+  return options.capacity_bytes != 0 &&
+         untrimmed_bytes > options.capacity_bytes + options.capacity_bytes / 16 + kMaxBatchBytes;
 }
 
 // It leaves what a replica has when it has copied a peer's markers, held file and log, and has yet to index
@@ -101,7 +108,7 @@ class StorageRestore final : public Restore {
   };
 
   Status open() {
-    auto log = Log::open(env_, with_slack(options_.storage.log));
+    auto log = Log::open(env_, bound_by_disk(options_.storage.log));
     if (!log) return log.failure();
     auto index = Index::open(env_, options_.storage.index);
     if (!index) return index.failure();
@@ -113,7 +120,7 @@ class StorageRestore final : public Restore {
 
   Time step() override {
     // Bytes that are being written count twice until the log has measured its disk again.
-    const bool is_full = log_->full();
+    const bool is_full = log_->full() || is_past_capacity(options_.storage.log, untrimmed_bytes_);
     if (!is_full) had_room_at_ = env_.now;
     if (stage_ < Stage::kSyncingLog && !is_full) copy();
     if (stage_ == Stage::kSyncingLog && !is_full && log_->durable_position() >= log_->end_position() &&
@@ -168,7 +175,9 @@ class StorageRestore final : public Restore {
       if (!held_->flushed()) return;
       end_markers();
     }
-    log_->limit_segments(storage::segment_limit(options_.state, replicas_.size()));
+    const uint64_t capacity_bytes = options_.storage.log.capacity_bytes;
+    log_->limit_segments(std::min(storage::segment_limit(options_.state, replicas_.size()),
+                                  capacity_bytes == 0 ? SIZE_MAX : capacity_bytes / 16));
     stage_ = Stage::kCopyingLogs;
   }
 
@@ -222,6 +231,8 @@ class StorageRestore final : public Restore {
       log_->append(without_twins(batch, twins_.at(shard), redacted));
       estimate_.add(batch);
     }
+    if (!held_ && std::max(reader.reached(), SeqNum(1)) >= options_.state.trims().before)
+      untrimmed_bytes_ += reader.chunk_bytes();
     if (options_.on_progress) options_.on_progress(reader.chunk_bytes());
     reader.drop_chunk();
   }
@@ -271,6 +282,7 @@ class StorageRestore final : public Restore {
   Stage stage_ = Stage::kCopyingErasedTags;
   Time had_room_at_ = env_.now;
   size_t copied_erased_tags_ = 0;
+  uint64_t untrimmed_bytes_ = 0;  // Of the log.
   std::vector<storage::SavedReplica> replicas_;
   std::deque<ShardReader> readers_;  // One for each of them.
   std::map<ShardId, std::set<Offset>> twins_;
