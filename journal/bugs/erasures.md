@@ -806,10 +806,10 @@ A backup from before finalizing must stay open to 0.5.0, so its restore orders a
 
 **Cost:** A list with a held copy is three times as long, at most 393 kB, and weighs that much more toward the 100,000 that may wait. Other lists are unchanged.
 
-**What can't be fixed:** A plain list that fits a twin. It has two sources.
+**Left:** A plain list that fits a twin. It has two sources.
 
-- 0.5.0 made it. It holds a hash and no number, and the metalog drops it after the purge, so no later release can tell that it spared too much.
-- It is ordered after a restore or promotion to a point from before finalizing that has both records, and a further tag holds the first. Any loop may then run 0.5.0, whose purge sees one digest for both entries. So every list either spares both or erases both, and the second loses a record. A refusal isn't open either, since the erasure was acknowledged long ago.
+- 0.5.0 made it. That can't be fixed. The list holds a hash and no number, and the metalog drops it after the purge, so no later release can tell that it spared too much.
+- It is ordered after a restore or promotion to a point from before finalizing that has both records, and a further tag holds the first. That isn't fixed. I took it for impossible, since 0.5.0's purge sees one digest for both entries. A model that checked the proof refuted it: the restore could name the later record by its place, [as it once did for version 1](backups.md#going-back-by-a-restore-erases-later-records). But every carrying host would have to read every shard, which a standby and a download don't have.
 
 A restore's host that carries such a list still erases the twin by its number. The way out elsewhere is to erase the whole tag, which spares nothing.
 An unreadable twin's bytes may also lie in a trimmed segment until that is freed. They equal those of the record that the caller chose to keep.
