@@ -49,7 +49,7 @@ bool has_details(const Erasure& erasure) {
 
 bool is_spared(const Erasure& erasure, uint64_t digest, const RecordView& record) {
   const Columns list = columns_of(erasure);
-  const auto [first, end] = std::ranges::equal_range(list.digests, digest);
+  const auto [first, end] = std::equal_range(list.digests.begin(), list.digests.end(), digest);
   if (first == end || list.further_tags.empty()) return first != end;
   const auto theirs = list.further_tags.subspan(first - list.digests.begin(), end - first);
   return std::ranges::count(theirs, hash_of_further_tags(record)) > 0;
