@@ -5,6 +5,7 @@ for them.
 import contextlib
 import fcntl
 import glob
+import http.client
 import json
 import os
 import random
@@ -21,6 +22,15 @@ import urllib.request
 from pathlib import Path
 
 BIN = os.path.abspath(os.environ.get("METALOG_BINARY", "build/bin/metalog"))
+
+STOPPED = rb"has seen entries|the sequencers' metalog (ends|has lost|differs)"
+COUNTERS = (
+    "log_disk_reads",
+    "storage_fetches",
+    "storage_page_answers",
+    "storage_page_reads",
+    "dispatcher_loans",
+)
 
 
 def sh(*words, stdin=None):
@@ -197,7 +207,8 @@ class Cluster:
             tables.setdefault(path.split(".")[0], {})[path.split(".")[1]] = value
         if shape["continuous"]:
             tables["backup"] = {"url": folder + "/bucket", "sweep": "1s"}
-        self.tables, self.retired, self.was_restored = tables, [], False
+        self.tables, self.retired, self.counted = tables, [], {}
+        self.restored = []  # The last record of each backup that a fault has restored, and its life.
         self.write_config()
         self.ca = folder + "/ca.pem"
         with open(self.ca, "w") as file:
@@ -255,17 +266,26 @@ class Cluster:
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(words, 124, "", "timed out")
 
-    def counters(self, *names):
-        """The sums over the nodes, since their last starts."""
-        sums, tls = dict.fromkeys(names, 0), ssl.create_default_context(cafile=self.ca)
+    def watch_counters(self, stop):
+        """Notes each process's counters about twice a second, since they end with it."""
+        tls = ssl.create_default_context(cafile=self.ca)
         tls.check_hostname = False  # The cluster's own authority is still required.
-        for node in self.of("storage", "engine"):
-            with contextlib.suppress(OSError):
-                url = f"https://{node.ip}:7401/metrics"
-                text = urllib.request.urlopen(url, timeout=5, context=tls).read().decode()
-                for name in names:
-                    sums[name] += sum(map(int, re.findall(rf"^metalog_{name}_total\S* (\d+)$", text, re.M)))
-        return sums
+        while not stop.value:
+            for node in self.of("storage", "engine"):
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    url, process = f"https://{node.ip}:7401/metrics", node.process
+                    text = urllib.request.urlopen(url, timeout=0.5, context=tls).read().decode()
+                    for name in COUNTERS if process and process is node.process else []:
+                        counts = re.findall(rf"^metalog_{name}_total\S* (\d+)$", text, re.M)
+                        self.counted[name, process.pid] = sum(map(int, counts))
+            time.sleep(0.5)
+
+    def counters(self):
+        return {name: sum(n for (it, _), n in self.counted.items() if it == name) for name in COUNTERS}
+
+    def newest_life(self):
+        said = subprocess.run([BIN, "restore", self.dir + "/bucket", "--check"], capture_output=True).stdout
+        return int(found[1]) if (found := re.search(rb"This is point (\d+)", said)) else 0
 
     def leader(self):
         try:
@@ -297,6 +317,9 @@ class Cluster:
                 subprocess.run(
                     [BIN, "member", "excuse", name, "--config", self.config], capture_output=True, timeout=60
                 )
+            # A sequencer that started during a replacement has read the old node in its file.
+            if any(f" {n.name} is in the leading sequencer's file" in done.stderr for n in self.retired):
+                self.leader().stop(signal.SIGTERM)
             time.sleep(0.5 if good < 2 else 0)
         return good == 2
 
@@ -386,7 +409,7 @@ def restore(c, rng, note):
     [n.stop() for n in c.of("engine")]
     if (done := backup()).returncode == 0:
         [n.stop() for n in c.nodes]
-        c.shape["loops"], c.was_restored = rng.choice([1, 2]), True
+        c.shape["loops"] = rng.choice([1, 2])
         c.write_config()
         done = subprocess.run(
             [
@@ -402,12 +425,61 @@ def restore(c, rng, note):
         )
         done.returncode and note(op="problem", promise="P17", text="a restore failed: " + done.stderr[-400:])
         note(op="restore.said", text=done.stdout)
+        if tail := re.search(r"record (\d+)", done.stdout):
+            c.restored.append((int(tail[1]), c.newest_life()))
         [shutil.rmtree(path) for path in glob.glob(c.dir + "/*/data/replaced-*")]
         [sh("sync", "-f", n.disk) for n in c.nodes if n.layers]
     note(kind="restored", since=since, said=[done.returncode, (done.stdout + done.stderr)[-300:]])
     [n.start() for n in c.nodes if not n.process]
     shake(c, rng, note, c.of("storage"))
     resume_functions(c)
+
+
+def forget_newest_entries(c, rng, note):
+    """C23: every sequencer loses its newest entries. Witnesses give them back, or else the cluster stops
+    until the true folders are back.
+    """
+
+    def put_back(suffix):
+        for n in sequencers:
+            shutil.rmtree(n.data)
+            sh("cp", "-a", "--sparse=always", n.disk + suffix, n.data)
+            n.layers and sh("sync", "-f", n.data)
+
+    def has_stopped():
+        return any(re.search(STOPPED, Path(n.disk + ".log").read_bytes()[at:]) for n, at in logged.items())
+
+    sequencers = c.of("sequencer")
+    [n.send(signal.SIGSTOP) for n in sequencers]
+    time.sleep(0.05)
+    [sh("cp", "-a", "--sparse=always", n.data, n.disk + ".old") for n in sequencers]
+    [n.send(signal.SIGCONT) for n in sequencers]
+    time.sleep(rng.choice([0.005, 0.02, 0.1, 0.5]))
+    [n.send(signal.SIGSTOP) for n in sequencers]
+    [n.stop() for n in sequencers]
+    [sh("cp", "-a", "--sparse=always", n.data, n.disk + ".true") for n in sequencers]
+    put_back(".old")
+    logged, end = {n: os.path.getsize(n.disk + ".log") for n in c.nodes}, time.monotonic() + 30
+    killed = rng.sample(c.of("storage", "engine", "relay"), rng.choice([0, 1, 2]))
+    [n.stop() for n in killed]
+    [n.start() for n in sequencers + killed]
+    serves = False
+    while not serves and not has_stopped() and time.monotonic() < end:
+        serves = c.cli("tail", "--timeout", "1").returncode == 0
+    if is_stopped := has_stopped():
+        time.sleep(0.5)
+        for n in c.nodes:
+            if n.process and n.process.poll() == 3:  # A deliberate halt.
+                n.process = None
+            n.stop()
+        put_back(".true")
+        [n.start() for n in c.nodes]
+    note(
+        op="met" if serves or is_stopped else "problem",
+        promise="C23 (stopped)" if is_stopped else "C23",
+        text="it neither serves nor says why",
+    )
+    [shutil.rmtree(n.disk + suffix) for n in sequencers for suffix in (".old", ".true")]
 
 
 def resume_functions(c):
@@ -507,6 +579,8 @@ def one_fault(c, rng, note):
         "quota",
         "lasting",
         "engines",
+        "forget",
+        "forget",
     ]
     kinds += (
         ["power", "power", "powerall", "powerall", "eio", "eio", "full", "full"] * c.shape["power"]
@@ -581,6 +655,10 @@ def one_fault(c, rng, note):
             + c.of("relay")[: rng.randrange(3)]
         )
         some = rng.sample(some := some + rng.sample(c.of("engine"), 1), rng.randint(1, len(some)))
+    if kind == "forget":
+        if c.shape["flips"] or c.releases != [BIN] or not c.healthy(6):
+            return
+        some = c.of("sequencer")
     if kind == "replace":
         if c.shape["flips"] or len(c.retired) > 2 or not c.healthy(6):
             return
@@ -613,6 +691,8 @@ def one_fault(c, rng, note):
         )
         c.rules("del", pairs)
         [n.send(signal.SIGCONT) if n.process else n.start() for n in some]
+    elif kind == "forget":
+        forget_newest_entries(c, rng, note)
     elif kind == "restore":
         restore(c, rng, note)
     elif kind == "quota":

@@ -110,7 +110,7 @@ class Bridge:
 
 class Caller:
     """Tags, after x/: p/ plain and short-lived, c/ conditional, h/ held for good, r/ held and released, e/
-    erased, w/ one caller's own.
+    erased, w/ one caller's own, d/ held and mostly read.
     """
 
     def __init__(self, c, name, seed, shared, engines=None, timeout=None, proxied=0):
@@ -673,6 +673,27 @@ class Caller:
                 t1=t1,
             )
 
+    def read_many(self, tags):
+        """Reads of several tags at once, each from its start or from some number."""
+        queries = [
+            dict(
+                tag=tag,
+                after=self.rng.choice([0, 0, self.rng.randint(0, self.last.get(tag, 0))]),
+                limit=self.rng.choice([1, 3, 100]),
+                backward=self.rng.random() < 0.3,
+            )
+            for tag in tags
+        ]
+        t0, pages, t1 = now(), self.sdk.gather(metalog.request.read(**query) for query in queries), now()
+        for event, p in zip(queries, pages, strict=True):
+            if isinstance(p, metalog.MetalogError):
+                event.update(error=p.code, outcome=p.outcome, seq=p.seq, message=p.message)
+            else:
+                event["ok"] = dict(records=list(map(row, p.records)), upto=p.upto, next=p.next, more=p.more)
+            event |= dict.fromkeys(("upto", "wait", "prefix", "share", "batches", "goes_on", "http"))
+            engine = self.engines[0] if len(self.engines) == 1 else None
+            self.write(**event, op="read", who=self.name, proxied=0, engine=engine, t0=t0, t1=t1)
+
     def step(self):
         rng, x, shape = self.rng, self.rng.random(), self.c.shape
         if shape.get("scene"):
@@ -901,6 +922,32 @@ def run_eraser(c, seed, shared):
                 found=search(c, glob.glob(c.dir + "/s*[0-9]/data"), set(secrets)),
                 t1=now(),
             )
+
+
+def run_resumer(c, seed, shared):
+    """Reads idle held tags and adds to them, as functions resume workflows. Tag pages answer such reads."""
+
+    def work(me):
+        rng = me.rng
+        while not shared.stop.value:
+            tag, x = f"{OURS}d/{rng.randrange(c.shape['resumed'])}", rng.random()
+            if x < 0.4:
+                also = [f"{OURS}d/{rng.randrange(c.shape['resumed'])}"] * (rng.random() < 0.1)
+                entry = me.entry(set(also) - {tag}, rng.choice([8, 256, 256, 3000]))
+                me.append_surely(tag, [entry], rng.choice([None, me.last.get(tag, 0)]), True, False)
+            elif x < 0.405:
+                rng.choice([me.erase, me.release, lambda tag: me.release(tag, me.last.get(tag) or None)])(tag)
+            elif x < 0.5:
+                me.record("latest", lambda tag=tag: (r := me.sdk.latest(tag)) and row(r), tag=tag)
+            else:
+                me.read_many([tag, *rng.sample(list(me.last), min(len(me.last), 60))])
+
+    failed = threading.Event()
+    threading.excepthook = lambda problem: (threading.__excepthook__(problem), failed.set())
+    threads = [threading.Thread(target=work, args=(Caller(c, f"wd{n}", seed, shared),)) for n in range(6)]
+    [t.start() for t in threads]
+    [t.join() for t in threads]
+    sys.exit(failed.is_set())
 
 
 def run_callers(c, number, seed, shared, count):

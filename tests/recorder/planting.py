@@ -135,6 +135,8 @@ def plant(events, only=()):
 
     unmoved = {e["flow"] for e in log.ops["flow.start"]} - {e["flow"] for e in log.ops["flow.move"]}
 
+    cancelled = {e["flow"] for e in log.ops["flow.cancel"]}
+
     def shared(e):
         return op("key.get", "ok")(e) and [
             at
@@ -243,6 +245,32 @@ def plant(events, only=()):
         "another version runs it": (
             lambda e: op("flow.bank")(e) and log.shape["versions"] and e["flow"] in unmoved,
             lambda e, all: all.append(dict(e, server="planted")),
+        ),
+        "step after a stop": (
+            lambda e: op("flow.cancel", "ok")(e) and e["stop_steps"] and e["ok"],
+            lambda e, all: all.extend(
+                dict(flow=e["flow"], round=9, server=0, run="planted", t1=e["t1"] + 1, **more)
+                for more in (
+                    dict(op="flow.saw", name="once 7", value=0),
+                    dict(op="flow.bank", name="once 8", key="planted"),
+                )
+            ),
+        ),
+        "cancel stops a plain step": (
+            lambda e: op("flow.bank")(e) and e["name"].startswith("stuck"),
+            lambda e, all: [x.update(stop_steps=False) for x in all if x.get("flow") == e["flow"]],
+        ),
+        "drained workflow leaves a signal": (
+            lambda e: op("flow.saw")(e) and e["name"].startswith("drain") and e["flow"] not in cancelled,
+            lambda e, all: all.append(
+                dict(op="flow.signal", flow=e["flow"], value="left", ok=True, t0=0, t1=0)
+            ),
+        ),
+        "fee on the old path": (
+            lambda e: op("flow.saw")(e) and e["name"].startswith("patch") and not e["value"],
+            lambda e, all: all.append(
+                dict(e, op="flow.bank", name=e["name"].replace("patch", "fee"), key="")
+            ),
         ),
         "workflow never ends": (
             lambda e: e["op"] == "flow.record" and e["id"] == "result",

@@ -4,6 +4,7 @@ failed.
 """
 
 import argparse
+import faulthandler
 import glob
 import json
 import multiprocessing
@@ -52,7 +53,7 @@ def draw_shape(rng, overrides):
         + [(1, 5, 5), (2, 5, 3), (0, 1, 1), (1, 3, 1), (0, 2, 3), (1, 2, 3), (2, 4, 4), (1, 4, 2), (1, 6, 3)]
     )
     if overrides.get("cold"):
-        overrides = dict(bench=0) | overrides
+        overrides = dict(bench=0, resumed=200) | overrides
     if overrides.get("upgrade"):
         overrides = dict(continuous=False, versions=False) | overrides
     bench = overrides.get(
@@ -137,6 +138,8 @@ def draw_shape(rng, overrides):
             versions=rng.random() < 0.5,
             places=rng.choice([4, 24]),
             standby=rng.random() < 0.6,
+            deploys=rng.random() < 0.5,
+            resumed=0,
         )
         | overrides
         | dict(set=settings | overrides.get("set", {}))
@@ -281,6 +284,14 @@ def restore_points(c, seed, shared, first, rng, note):
     return problems
 
 
+def is_rightly_refused(c, upto, done):
+    """Only a point that followed a restored backup in that backup's own life may be refused for erasures."""
+    life = re.search(r"This is point (\d+)", done.stdout)
+    return "Tags were erased after" in done.stderr and any(
+        tail <= upto and (not life or int(life[1]) <= its_life) for tail, its_life in c.restored
+    )
+
+
 def restore(c, seed, shared, first, source, *made, on_new_hosts=False):
     """Restores a backup. What is read then is judged as if it had been read during that backup."""
     made, witness = list(made), Caller(c, "restored", seed, shared, c.engines, 20).sdk
@@ -297,8 +308,9 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False):
         capture_output=True,
         text=True,
     )
-    if c.was_restored and "--upto" in source and "could bring erased data back" in done.stderr:
-        return []  # That point follows a backup that was restored during the run (N7).
+    if "--upto" in source and is_rightly_refused(c, int(source[-1]), done):
+        first.write(op="met", promise="P17 (refused)", t1=0)
+        return [] if c.healthy(60) else [("P20", "no healthy cluster after a restore that was refused")]
     if done.returncode or not c.healthy(60):
         return [
             (
@@ -430,6 +442,7 @@ def run(folder, seed, shape, seconds):
         ]
         extras = dict(
             eraser=log_calls.run_eraser,
+            resumed=log_calls.run_resumer,
             objects=object_calls.run,
             flows=workflow_calls.run,
             limits=limit_calls.run,
@@ -470,6 +483,7 @@ def run(folder, seed, shape, seconds):
             if servers and shape.get("only") != ["none"]
             else []
         )
+        others.append(threading.Thread(target=c.watch_counters, args=(shared.stop,), daemon=True))
         [thread.start() for thread in others]
         while time.monotonic() < end:
             time.sleep(rng.choice([0.2, 1, 2]))
@@ -485,6 +499,8 @@ def run(folder, seed, shape, seconds):
         weather.join()
         shared.stop.value = 1
         [thread.join() for thread in others]
+        note(op="counters", counts=c.counters())
+        servers and servers.deploy()
         if not c.healthy(60):
             return [
                 ("HEAL", "not healthy 60 s after the last fault: " + c.cli("status", "--check").stderr[-400:])
@@ -495,8 +511,6 @@ def run(folder, seed, shape, seconds):
         if servers and not problems:
             workflow_calls.finish(c, Caller(c, "flows-end", seed, shared, c.engines, 20))
         problems = problems or read_everything(c, seed, shared, 0)
-        counters = "log_disk_reads", "storage_fetches", "storage_page_answers", "storage_page_reads"
-        note(op="counters", counts=c.counters(*counters, "dispatcher_loans"))
         if (
             bench and not shape["trims"] and not shape["size"]
         ):  # It checks its own answers, but knows of no trim other than by age.
@@ -585,6 +599,7 @@ def main():
     a = parser.parse_args()
     faulty_cluster.enter_namespaces()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    faulthandler.dump_traceback_later(a.seconds + 360)  # So a run that its batch ends shows where it was.
     shape, folder = draw_shape(random.Random(a.seed), a.shape), tempfile.mkdtemp(prefix=f"history-{a.seed}-")
     print("seed", a.seed, json.dumps(shape), flush=True)
     try:

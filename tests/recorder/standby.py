@@ -4,7 +4,6 @@ It has the cluster's own names and addresses, so the callers go on as they are. 
 the record of their calls goes on across it.
 """
 
-import re
 import shutil
 import subprocess
 import threading
@@ -18,10 +17,6 @@ class Standby:
     def __init__(self, c):
         self.c, self.dir, self.config, self.process = c, c.dir + "/standby", c.dir + "/standby.toml", None
         self.old_life = None
-
-    def newest_life(self):
-        said = subprocess.run([BIN, "restore", self.c.dir + "/bucket", "--check"], capture_output=True).stdout
-        return int(found[1]) if (found := re.search(rb"This is point (\d+)", said)) else 0
 
     def command(self, verb, *flags):
         names = [f"--name={n.name}" for n in self.c.of("storage", "sequencer")]
@@ -37,7 +32,7 @@ class Standby:
         """With the members that the cluster has now."""
         self.stop()
         # Until the promoted cluster has backed itself up, this would be taken for a late host of that site.
-        if self.old_life and self.newest_life() <= self.old_life:
+        if self.old_life and self.c.newest_life() <= self.old_life:
             return
         self.old_life = None
         text = Path(self.c.config).read_text()
@@ -81,7 +76,7 @@ class Standby:
             sh("cp", "-a", "--sparse=always", f"{self.dir}/{n.name}", n.data)
             n.layers and sh("sync", "-f", n.data)
         shutil.rmtree(self.dir)
-        self.old_life = self.newest_life()
+        self.old_life = self.c.newest_life()
         note(kind="restored", since=since, said=[0, done.stdout[-300:]])
         [n.start() for n in c.nodes]
         shake(c, rng, note, c.of("storage"))

@@ -6,6 +6,7 @@ comes later.
 """
 
 import calendar
+import contextlib
 import itertools
 import json
 import os
@@ -19,13 +20,13 @@ import time
 from functools import partial
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
 
-from model import group, may_apply
+from model import NEVER, group, may_apply
 
 now = time.monotonic
 PREFIXES, HOST = ["xw/a/", "xw/b/"], "198.18.1.1"
 
 
-def serve(folder, port, token, *engines):
+def serve(folder, port, code, token, *engines):
     sys.path.insert(0, os.path.abspath("clients/python/src"))
     import metalog
     import object_calls
@@ -72,6 +73,10 @@ def serve(folder, port, token, *engines):
 
         def decline(key):
             raise workflow.TerminalError("declined")
+
+        def refuse(name, key):
+            note("bank", name=name, key=key)
+            raise OSError("the bank is closed")
 
         def put_back(key, done):
             note("put back", key=done.key, value=done.value)
@@ -130,6 +135,21 @@ def serve(folder, port, token, *engines):
                 saw(name + " told", context.wait_for("told")) == child["nonce"] or note("wrong signal")
             elif what == "tell":
                 saw(name, context.signal(plan["parent"], "told", plan["nonce"]))
+            elif what == "patch":
+                is_new = code == "new" and context.patched(name)
+                is_new and context.step(f"fee {n}", partial(bank, f"fee {n}"))
+                path = saw(name, context.step(name, lambda key, is_new=is_new: is_new))
+                path == is_new or note("wrong path", name=name)
+            elif what == "stuck":
+                context.step(name, partial(refuse, name), backoff=(0.2, 1) if n % 2 else None)
+            elif what == "drain":
+                context.close_signals()
+                note("closed")
+                with contextlib.suppress(workflow.WaitTimeout):
+                    while True:
+                        got.append(context.wait_for("tip", timeout=0))
+                saw(name, got[:])
+                context.sleep(name, 0.3)
             elif what == "checkpoint":
                 saw(name, None)
                 return workflow.Checkpoint(
@@ -156,6 +176,7 @@ class Servers:
         from metalog import workflow
 
         self.c, self.processes = c, {}
+        self.codes = ["old", "new"] if c.shape["deploys"] else ["new"]
         for n, prefix in enumerate(PREFIXES):
             self.start(n)
             workflow.register(
@@ -182,12 +203,24 @@ class Servers:
                     __file__,
                     self.c.dir,
                     str(8000 + n),
+                    random.choice(self.codes),
                     self.c.token,
                     *self.c.engines[:: 1 - 2 * n],
                 ],
                 stdout=log,
                 stderr=log,
             )
+
+    def restart(self, n):
+        self.processes[n].kill()
+        self.processes[n].wait()
+        self.start(n)
+
+    def deploy(self):
+        """Until now each start was of the old code or the new."""
+        if self.codes != ["new"]:
+            self.codes = ["new"]
+            [self.restart(n) for n in range(2)]
 
     def disturb(self, rng, note, end):
         while now() < end - 3:
@@ -199,9 +232,7 @@ class Servers:
             )
             note(op="weather", kind=kind, nodes=[n], span=span)
             if kind == "kill function":
-                self.processes[n].kill()
-                self.processes[n].wait()
-                self.start(n)
+                self.restart(n)
             else:
                 self.processes[n].send_signal(signal.SIGSTOP)
                 time.sleep(span)
@@ -249,11 +280,14 @@ def run(c, seed, shared):
                         "hurry",
                         "child",
                         "checkpoint",
+                        "patch",
                     ],
                     k=rng.choice([2, 4, 7]),
                 ),
             )
-            plan = dict(nonce=nonce, round=0, got=[], steps=steps + ["fail"] * (rng.random() < 0.25))
+            # A cluster that is being upgraded may not know these two yet.
+            last = rng.choice([[], [], ["fail"], *[["stuck"], ["drain"]] * ("upgrade" not in c.shape)])
+            plan = dict(nonce=nonce, round=0, got=[], steps=steps + last)
             signals = [
                 (event, f"{event}{n}")
                 for event, what in (("money", "wait"), ("tip", "hurry"))
@@ -268,6 +302,13 @@ def run(c, seed, shared):
             rng.shuffle(actions)
             actions.insert(rng.choice([0, 0, 0, 1]), ("start", None))
             actions.insert(rng.randrange(len(actions) + 1), ("list", None))
+            if last == ["stuck"]:
+                actions += [("idle", None)] * rng.choice([0, 5, 15]) + [("stop", None)]
+            elif last == ["drain"]:  # Further signals race with the closing.
+                extra = [("tip", f"extra{n}") for n in range(6)]
+                if "child" not in steps and rng.random() < 0.4:  # A child's signal would be refused too.
+                    extra.insert(rng.randrange(6), ("close", None))
+                actions += extra + rng.sample(extra, 2)
             for what, value in actions:
                 if what == "start":
                     surely(what, partial(workflow.start, me.sdk, id, plan), plan=plan)
@@ -278,8 +319,12 @@ def run(c, seed, shared):
                 elif what == "share":
                     surely(what, partial(workflow.set_share, me.sdk, id[:5], value, 100))
                 elif what == "cancel":
-                    surely(what, partial(workflow.cancel, me.sdk, id))
-                else:
+                    surely(what, partial(workflow.cancel, me.sdk, id), stop_steps=False)
+                elif what == "stop":
+                    surely("cancel", partial(workflow.cancel, me.sdk, id, stop_steps=True), stop_steps=True)
+                elif what == "close":
+                    surely(what, partial(workflow.close_signals, me.sdk, id))
+                elif what != "idle":
                     surely("signal", partial(workflow.signal, me.sdk, id, what, value, id=value), value=value)
                 time.sleep(rng.choice([0, 0.02, 0.3]))
 
@@ -311,7 +356,7 @@ def finish(c, caller):
 
 
 def finish_restored(c, sdk):
-    """Gives the restored workflows the signals that they wait for. Returns those that don't end."""
+    """Gives the restored workflows the signals and stops that they wait for. Returns those that don't end."""
     from metalog import workflow
 
     [workflow.unschedule(sdk, prefix + "cron/") for prefix in PREFIXES]
@@ -319,6 +364,9 @@ def finish_restored(c, sdk):
     end = now() + 80
     while (left := list(workflow.unfinished(sdk, "xw/"))) and now() < end:
         [workflow.signal(sdk, it.id, "money") for it in left if "money" in (it.events or [])]
+        for it in left:
+            if "the bank is closed" in str(workflow.show(sdk, it.id)):
+                workflow.cancel(sdk, it.id, stop_steps=True)
         time.sleep(0.3)
     return left[:3]
 
@@ -330,6 +378,43 @@ def repeats_a_forgotten_signal(c, e, records):
     if first != e["seq"] and not c.in_gap(e["seq"] - 1, e["seq"]):
         return False
     return (end or c.gaps) and c.may_forget(end or e["seq"]) < e["t1"]
+
+
+def check_cancels(need, cancels, banks, saws, ended):
+    """`ended` is a time by which the workflow had its result, if it has one."""
+    first_seen = {}
+    for e in sorted(saws, key=lambda e: -e["t1"]):
+        first_seen[e["round"], int(e["name"].split()[1])] = e["t1"]
+    for e in banks:
+        what, n = e["name"].split()[0], int(e["name"].split()[-1])
+        # No run can begin a step before one has seen the outcome of the step before it.
+        begun = first_seen.get((e["round"], n - 1), 0)
+        for cancel in cancels if what != "undo" else []:
+            if cancel.get("ok") and (cancel["stop_steps"] or what == "charge"):
+                promise = "W24" if what == "charge" else "W23 (stop_steps)"
+                need(
+                    begun < cancel["t1"], promise, "a step that began after its cancel was called", e, cancel
+                )
+    if ended and any(e["name"].startswith("stuck") for e in banks):
+        stops = [e for e in cancels if e["stop_steps"] and may_apply(e) and e["t0"] < ended]
+        need(stops, "W23", "a plain step was given up without stop_steps", banks[-1], cancels)
+
+
+def check_closing(need, signals, closings, got, kept_until):
+    """`got` is what a workflow took that drained its signals. Once its end is trimmed, answers say less."""
+    closed = min((e["t1"] for e in closings), default=NEVER)
+    for value, calls in group(signals, lambda e: e["value"]).items():
+        for e in calls:
+            if "ok" in e and e["t1"] < kept_until:
+                need(
+                    e["ok"] == (value in got),
+                    "W5 (drained)",
+                    "a signal isn't either taken or refused",
+                    e,
+                    got,
+                )
+        if min(e["t0"] for e in calls) > closed:
+            need(value not in got, "W5 (closed)", "a signal was taken after the closing", calls, closings)
 
 
 def check(c):
@@ -344,13 +429,18 @@ def check(c):
     records, starts, signals, cancels, banks, saws, put_backs, moves = map(
         by_flow, ("record", "start", "signal", "cancel", "bank", "saw", "put back", "move")
     )
+    closings = group(
+        c.ops["flow.closed"] + [e for e in c.ops["flow.close"] if e.get("ok")], lambda e: e["flow"]
+    )
+    for e in c.ops["flow.wrong path"]:
+        need(False, "W17", "a run took another path than the recorded one", e)
     for e in c.ops["flow.left"]:
         need(not e["left"], "D1/W2", "workflows didn't end", e)
     for e in c.ops["flow.slept"] if not c.shape["clocks"] else []:
         need(e["seconds"] > 0.45, "W7", "a sleep of 0.5 s was shorter", e)
     for e in c.ops["flow.wrong signal"]:
         need(False, "W8", "a child's signal came twice", e)
-    for e in c.ops["flow.start"] + c.ops["flow.signal"] + c.ops["flow.cancel"]:
+    for e in c.ops["flow.start"] + c.ops["flow.signal"] + c.ops["flow.cancel"] + c.ops["flow.close"]:
         if e["op"] == "flow.signal" and e.get("error") == "id_reused":
             need(
                 repeats_a_forgotten_signal(c, e, records[e["flow"]]),
@@ -430,6 +520,16 @@ def check(c):
                     some[-1],
                 )
         calls = group(banks[flow], lambda e: (e["round"], e["name"]))
+        for e in saws[flow]:
+            e["name"].startswith("patch") and need(
+                e["value"] == ((e["round"], e["name"].replace("patch", "fee")) in calls),
+                "W17",
+                "the new path's step was called on the old path, or skipped on the new",
+                e,
+            )
+        check_cancels(
+            need, cancels[flow], banks[flow], saws[flow], results and c.ordered_by(results[0]["seq"])
+        )
         for (_, name), some in calls.items():
             need(len({e["key"] for e in some}) == 1, "W1 (keys)", "a step had two keys", some)
             name.startswith("once") and need(
@@ -463,12 +563,15 @@ def check(c):
         last_round = sum(r["id"].endswith("checkpoint") for r in records[flow])
         voided = {e["voids"] for e in banks[flow] if "voids" in e}
         cancelled = [e for e in cancels[flow] if e.get("ok") or e.get("outcome") == "unknown"]
+        may_close = starts[flow] and "drain" in starts[flow][0]["plan"]["steps"]
+        closed = may_close and next((r for r in records[flow] if r["id"] == "workflow/closed"), None)
         for e in signals[flow] + cancels[flow]:
             begun = e["op"] == "flow.signal" or (
                 c.ordered_by(inputs[0]["seq"]) < e["t0"] and e is cancels[flow][0]
             )
+            last = closed if e["op"] == "flow.signal" and closed else results[0]
             e.get("ok") is False and begun and need(
-                c.ordered_after(results[0]["seq"]) < e["t1"], "W5/W27", "false before the end", e, results
+                c.ordered_after(last["seq"]) < e["t1"], "W5/W27", "false before the end or closing", e, last
             )
             if (
                 e.get("ok")
@@ -530,6 +633,8 @@ def check(c):
             continue
         need(not voided and not put_backs[flow], "W28", "a workflow that completed was undone", flow, result)
         got, plan = result["value"]["got"], json.loads(inputs[0]["data"])["value"]
+        if "drain" in plan["steps"]:
+            check_closing(need, signals[flow], closings[flow], got, c.passed_after(results[0]["seq"]))
         need(
             len(got) == len(set(got)) and set(got) <= {e["value"] for e in signals[flow] if may_apply(e)},
             "W4/W18",
