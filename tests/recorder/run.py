@@ -176,6 +176,24 @@ def start_bench(c, seed, seconds):
         )
 
 
+def make_room_for_holds(c, shared, first, bench):
+    """The benchmark never releases some tags. If those now keep new tags from being held (L19), this does
+    what the error says, after which all must work again.
+    """
+    if "storage.capacity" not in c.shape["set"]:
+        return
+    bench.wait(60)
+    c.healthy(10)
+    request = log_calls.metalog.request
+    refusals = first.sdk.gather(request.append(f"room/{n}", b"", hold=True) for n in range(200))
+    if any("held records take half" in getattr(it, "message", "") for it in refusals):
+        first.write(op="met", promise="L19", t1=0)
+        tags = [it.tag for it in first.sdk.held() if not it.tag.startswith(("x", "l/", "$"))]
+        [first.sdk.gather(map(request.release, tags[at : at + 500])) for at in range(0, len(tags), 500)]
+        before = shared.audited.value
+        first.record("trim", lambda: first.sdk.trim(before), before=before, forget=False, upto=None)
+
+
 def read_everything(c, seed, shared, round, as_of=None):
     """Reads each tag to its end, on one engine after the other."""
     tags = set()
@@ -260,8 +278,8 @@ def search_standby(c, site, note):
     return []
 
 
-def restore_points(c, seed, shared, first, rng, note):
-    """Searches the continuous backup for erased data, and restores two of its points."""
+def restore_points(c, seed, shared, first, rng, note, site):
+    """Searches the continuous backup for erased data, forces a promotion, and restores two points."""
     c.healthy(60)  # The clean-up leaves a node stopped.
     tail, end = first.sdk.append("last", b"").seq, time.monotonic() + 60
     if (done := c.cli("erase", "last", "--wait", timeout=60)).returncode:
@@ -272,6 +290,11 @@ def restore_points(c, seed, shared, first, rng, note):
         time.sleep(0.5)
     note(op="search", where="backup", final=True, found=found)
     ended, problems = time.monotonic(), []
+    if site:
+        if (done := site.catch_up(60)).returncode:
+            return [("P35", "the standby doesn't catch up: " + done.stderr[-300:])]
+        problems = restore(c, seed, shared, first, [], 0, ended, site=site)
+        problems or first.write(op="met", promise="P35 (forced)", t1=0)
     for upto in (rng.randint(tail // 2, tail), rng.randint(tail // 4, tail // 2)):
         words = [c.dir + "/bucket", "--upto", str(upto)]
         check = subprocess.run(
@@ -292,8 +315,10 @@ def is_rightly_refused(c, upto, done):
     )
 
 
-def restore(c, seed, shared, first, source, *made, on_new_hosts=False):
-    """Restores a backup. What is read then is judged as if it had been read during that backup."""
+def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None):
+    """Restores a backup, or promotes a standby. What is read then is judged as if it had been read during
+    that backup.
+    """
     made, witness = list(made), Caller(c, "restored", seed, shared, c.engines, 20).sdk
     seen = witness.tail()
     [shutil.rmtree(path) for path in glob.glob(c.dir + "/*/data/replaced-*")]
@@ -303,11 +328,8 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False):
     c.write_config()
     names = [node.name for node in c.of("storage", "sequencer")]
     began = time.monotonic()
-    done = subprocess.run(
-        [faulty_cluster.BIN, "restore", *source, "--config", c.config, *(f"--name={name}" for name in names)],
-        capture_output=True,
-        text=True,
-    )
+    words = [faulty_cluster.BIN, "restore", *source, "--config", c.config, *(f"--name={it}" for it in names)]
+    done = site.force() if site else subprocess.run(words, capture_output=True, text=True)
     if "--upto" in source and is_rightly_refused(c, int(source[-1]), done):
         first.write(op="met", promise="P17 (refused)", t1=0)
         return [] if c.healthy(60) else [("P20", "no healthy cluster after a restore that was refused")]
@@ -501,6 +523,7 @@ def run(folder, seed, shape, seconds):
         [thread.join() for thread in others]
         note(op="counters", counts=c.counters())
         servers and servers.deploy()
+        bench and shape["bench_holds"] and make_room_for_holds(c, shared, first, bench)
         if not c.healthy(60):
             return [
                 ("HEAL", "not healthy 60 s after the last fault: " + c.cli("status", "--check").stderr[-400:])
@@ -578,7 +601,7 @@ def run(folder, seed, shape, seconds):
             for path, *times in sorted(longest, key=lambda it: -it[1]) * (not shape["continuous"]):
                 problems = problems or restore(c, seed, shared, first, [path], *times)
             if shape["continuous"]:
-                problems = problems or restore_points(c, seed, shared, first, rng, note)
+                problems = problems or restore_points(c, seed, shared, first, rng, note, site)
     finally:
         servers and servers.close()
         site and site.stop()

@@ -1,4 +1,4 @@
-"""A standby that follows the continuous backup, and planned handovers to it (P35).
+"""A standby that follows the continuous backup, planned handovers to it, and its forced promotion (P35).
 
 It has the cluster's own names and addresses, so the callers go on as they are. A handover loses nothing, so
 the record of their calls goes on across it.
@@ -64,24 +64,38 @@ class Standby:
         if done.returncode:
             return note(kind="handover cancelled", said=done.stderr[-300:])
         time.sleep(rng.choice([0, 0.05, 1]))
-        self.stop()
-        if self.has_marks():
-            self.restart()
-            self.process.wait(60)
+        self.finish_promotion()
         is_whole = "nothing is lost" in done.stdout and not self.has_marks()
         note(op="met" if is_whole else "problem", promise="P35", text=done.stdout)
-        [n.stop() for n in c.nodes]
-        for n in c.of("storage", "sequencer"):
-            shutil.rmtree(n.data)
-            sh("cp", "-a", "--sparse=always", f"{self.dir}/{n.name}", n.data)
-            n.layers and sh("sync", "-f", n.data)
-        shutil.rmtree(self.dir)
-        self.old_life = self.c.newest_life()
+        self.take_the_clusters_place()
         note(kind="restored", since=since, said=[0, done.stdout[-300:]])
         [n.start() for n in c.nodes]
         shake(c, rng, note, c.of("storage"))
         resume_functions(c)
         self.restart()
+
+    def force(self):
+        """Promotes the standby of a cluster that has been killed."""
+        done = self.promote("--force")
+        if not done.returncode:
+            self.finish_promotion()
+            self.take_the_clusters_place()
+        return done
+
+    def finish_promotion(self):
+        self.stop()
+        if self.has_marks():
+            self.restart()
+            self.process.wait(60)
+
+    def take_the_clusters_place(self):
+        [n.stop() for n in self.c.nodes]
+        for n in self.c.of("storage", "sequencer"):
+            shutil.rmtree(n.data)
+            sh("cp", "-a", "--sparse=always", f"{self.dir}/{n.name}", n.data)
+            n.layers and sh("sync", "-f", n.data)
+        shutil.rmtree(self.dir)
+        self.old_life = self.c.newest_life()
 
     def has_marks(self):
         """A node's folder has one until its promotion is finished."""
