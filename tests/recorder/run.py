@@ -176,6 +176,14 @@ def start_bench(c, seed, seconds):
         )
 
 
+def release_all(sdk, tags):
+    """The benchmark leaves thousands, which would take minutes one by one."""
+    for at in range(0, len(tags), 500):
+        for result in sdk.gather(map(log_calls.metalog.request.release, tags[at : at + 500])):
+            if isinstance(result, Exception):
+                raise result
+
+
 def make_room_for_holds(c, shared, first, bench):
     """The benchmark never releases some tags. If those now keep new tags from being held (L19), this does
     what the error says, after which all must work again.
@@ -188,8 +196,8 @@ def make_room_for_holds(c, shared, first, bench):
     refusals = first.sdk.gather(request.append(f"room/{n}", b"", hold=True) for n in range(200))
     if any("held records take half" in getattr(it, "message", "") for it in refusals):
         first.write(op="met", promise="L19", t1=0)
-        tags = [it.tag for it in first.sdk.held() if not it.tag.startswith(("x", "l/", "$"))]
-        [first.sdk.gather(map(request.release, tags[at : at + 500])) for at in range(0, len(tags), 500)]
+        tags = [it.tag for it in first.sdk.held()]
+        release_all(first.sdk, [tag for tag in tags if not tag.startswith(("x", "l/", "$"))])
         before = shared.audited.value
         first.record("trim", lambda: first.sdk.trim(before), before=before, forget=False, upto=None)
 
@@ -392,13 +400,11 @@ def clean_up(c, seed, shared, first, catch_up):
     """Releases and forgets everything. Every tag must then be new, also after a refill, and the tenant must
     store nothing.
     """
-    for held in list(first.sdk.held()):
-        if held.tag.startswith("x/"):
-            first.record(
-                "release", partial(first.sdk.release, held.tag), tag=held.tag, before=None, upto=None
-            )
-        elif not held.tag.startswith("$"):
-            first.sdk.release(held.tag)
+    tags = [it.tag for it in first.sdk.held()]
+    for tag in tags:
+        if tag.startswith("x/"):
+            first.record("release", partial(first.sdk.release, tag), tag=tag, before=None, upto=None)
+    release_all(first.sdk, [tag for tag in tags if not tag.startswith(("x/", "$"))])
     time.sleep(4.5)
     if problems := catch_up() or catch_up() or catch_up():
         return problems
