@@ -753,7 +753,7 @@ Running the `covered` cases as a set showed four whose scenes the product no lon
 `WarmPages.TheyMoveWithTheShard` now drops `PullPages` during its sample, with the same bound. That is as strict: the new primary must have had its pages before, and only the next successor's copy no longer counts as a resume's reads.
 
 ## With loans, batches and the standby
-The recorder's rules and the drivers were changed by the model that ran them, and nobody else has checked that.
+The recorder's rules and the drivers were changed by the model that ran them. [Another has since read](#the-recorder-before-the-last-check) the recorder's.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -774,3 +774,23 @@ A model that wrote none of the following changes read them.
 | `CopiesAnewWhenAnUnsweptPageOfErasuresIsLost` | The records are backed up before the erasures. | As strict: only the scene changed. |
 | `CostlyPasses.TakeOnlyTheStretch...` | It releases the newest tags first. | The limits are the same, and the scene is easier: no plan can now be made of half the releases. |
 | `test_releases.py` | The last workflows wait for their usual time before their signals. | It asserts the same, and loses one burst of signals at the very end. |
+
+## The recorder before the last check
+A model that wrote none of the product, nor these changes, read every change to the recorder's rules since it was added. Its verdicts are model-made.
+
+| change | verdict |
+| --- | --- |
+| `retention.age` dates the benchmark's records by an earlier cut. | Sound, since times never fall along the log. A real run with an age of 3 s, judged as if that were 3.3 s, gave 356 breaches, so the rule still sees a tenth. |
+| A restore of a point may be refused for erasures. | Too loose: it also accepted a damaged list of erasures, and any point. Now the point must be able to follow a backup that the run has restored, in that backup's life, and the cluster must start again. |
+| `retention.size` weighs bytes, a restored scan's `after` is capped, a forgotten workflow's signal may get `id_reused`, and a planted stale state picks a replaced one. | Sound. |
+| Batches of jobs, versions and the standby | They only add rules. |
+
+The same model then changed these, after [tracing three runs](independent-check.md#three-runs-traced).
+
+| test | change | verdict |
+| --- | --- | --- |
+| The recorder's wait for health | If `status` names a node that the run has replaced as being in the leader's file, the leader is restarted, as the message says. | As strict: any other name still fails, and so does that one if the restart doesn't help. |
+| The recorder's end of faults | If the benchmark's held tags have taken half of a capacity, it releases them and trims, as the error says. | As strict: health, every workflow's end and each time of the schedules are still demanded, and the callers' own tags stay held. |
+| The recorder's clean-up | It releases the benchmark's tags 500 at a time. | It asserts the same. |
+| The recorder's rule for a signal that returns false | That is also right after `workflow/closed`, in a workflow that was drawn to close its signals. | As strict for all others. Those workflows get two further rules. |
+| Two planted faults | Their victim must be the append that made the hold. | They once picked a `hold_if_new` that held nothing, and so spoiled nothing. |

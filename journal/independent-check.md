@@ -400,3 +400,30 @@ Three small fixes of the SDKs came after these runs.
 | the seeds 14,000,000 to 14,099,999, and 77126503 | 7a693ef2, which has the last change of code | all passed |
 | `tests/outside/run.py --seconds 300 --sequencers 3 --storage 4 --engines 4 --relays 3 --shards 12 --seed 710901`, once | 7a693ef2 | no breach in 510,881 calls under 70 faults |
 | workflows that are judged by a bank's books, seeds 30,000 to 30,999 | 7a693ef2 | all passed |
+
+## The check of 0.6.0
+This is model-made, by a model that had written none of the product. It used [the recorder](../tests/recorder/README.md) and [its list of promises](../tests/recorder/promises.md).
+
+### Three runs traced
+[An earlier batch](reading-0.6.0.md#the-recorder-and-the-simulator-at-9476ba63) had left these. Their folders were gone and a seed doesn't fix the timing, so each symptom was provoked again.
+
+| seed | cause | whose fault |
+| --- | --- | --- |
+| 91032 | A point of the continuous backup has all the log since its bases, so it can be larger than the `storage.capacity` of the cluster that made it. On a cluster that a benchmark kept full, six of nine points were refused, the newest among them. | The product's. 7a0631fc fixes it. |
+| 91023 | The benchmark never releases some tags. Once they had half of the capacity, a schedule could hold no new workflow, and `status` said so. After a release and a trim every workflow ended. | The recorder's, since the manual states both. |
+| 91034 | The clean-up released the benchmark's thousands of tags one by one, at about 30 ms each on loop devices. | The recorder's. |
+
+Another run of 91034 raised a false alarm. The sequencers had restarted while their file named both nodes of a replacement, and `status --check` then fails until the leader restarts with the new file, as its message says.
+
+### What the recorder gained
+It already had batches of jobs, limits with loans, versions, points of the backup and handovers.
+
+| feature | what it now does and demands |
+| --- | --- |
+| witnesses | Every sequencer gets a copy of its disk from up to half a second before. The cluster must serve with nothing lost or renumbered, or say why it stops and serve once the true disks are back. |
+| tag pages | Six callers reread 200 idle held tags. Pages had answered about a quarter of a cold run's fetches, and now over half. The counters are summed over each node's restarts. |
+| `stop_steps` | A plain step that always fails is given up only after such a cancel. No step is called that began after a cancel which stops it. |
+| `close_signals` | In a workflow that closes and drains, each signal is taken if and only if its sender was told true. |
+| deploys | Each start of a function's process is of old or patched code. All runs take the recorded path, and the new path's step is called only on it. |
+| loans | Steps between floods are shorter, so more calls get loans. |
+| standby | At the end it is promoted by force, and judged as a restore. |
