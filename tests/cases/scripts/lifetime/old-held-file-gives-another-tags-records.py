@@ -41,19 +41,19 @@ def restart(name):
 c.put("first", "open", b"x", engine, hold="true")
 trim()
 given(until(lambda: held_bytes() and c.files(victim, "index.manifest"), 40), "no held file")
-first_bytes = held_bytes()
+(path,) = c.files(victim, "held-*")  # A pass's scratch file has such a name too.
+first_bytes = os.path.getsize(path)
 
 seqs = {tag: c.put(tag, "open", data_of(tag), engine, hold="true") for tag in tags}
 given(c.cli("trim", "--before", seqs[tags[300]])[0] == 0, "no trim")
-given(until(lambda: held_bytes() > first_bytes + (2 << 20), 40, 0.0002), "the copying didn't begin")
+given(until(lambda: os.path.getsize(path) > first_bytes + (2 << 20), 40, 0.0002), "the copying didn't begin")
 c.stop(victim)
-(path,) = c.files(victim, "held-*")
 shutil.copy(path, root + "/old")
 
 c.put(tags[0], "close", b"x", release="true", if_last=seqs[tags[0]])
 trim()
 c.start(victim)
-given(until(lambda: held_bytes() > len(tags) * 60_000, 40), "the copying didn't end")
+given(until(lambda: os.path.getsize(path) > len(tags) * 60_000, 40), "the copying didn't end")
 time.sleep(2)
 given(c.files(victim, "held-*") == [path], "the held file has another name now")
 

@@ -30,18 +30,18 @@ def trim():
 c.put("first", "open", b"x", engine, hold="true")
 trim()
 given(until(lambda: sum(held_sizes()) and c.files(victim, "index.manifest"), 40), "no held file")
+(path,) = c.files(victim, "held-*")  # A pass's scratch file has such a name too.
 
 seqs = [c.put(tag, "open", bytes(SIZE), engine, hold="true") for tag in tags]
 given(c.cli("trim", "--before", seqs[300])[0] == 0, "no trim")
-given(until(lambda: sum(held_sizes()) > 2 << 20, 40, 0.0002), "the copying didn't begin")
+given(until(lambda: os.path.getsize(path) > 2 << 20, 40, 0.0002), "the copying didn't begin")
 c.stop(victim)
-(path,) = c.files(victim, "held-*")
 shutil.copy(path, root + "/old")
 
 c.put(tags[0], "more", bytes(SIZE))
 trim()
 c.start(victim)
-given(until(lambda: sum(held_sizes()) > len(tags) * SIZE, 40), "the copying didn't end")
+given(until(lambda: os.path.getsize(path) > len(tags) * SIZE, 40), "the copying didn't end")
 time.sleep(2)
 given(c.files(victim, "held-*") == [path], "the held file has another name now")
 
