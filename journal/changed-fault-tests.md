@@ -794,3 +794,20 @@ The same model then changed these, after [tracing three runs](independent-check.
 | The recorder's clean-up | It releases the benchmark's tags 500 at a time. | It asserts the same. |
 | The recorder's rule for a signal that returns false | That is also right after `workflow/closed`, in a workflow that was drawn to close its signals. | As strict for all others. Those workflows get two further rules. |
 | Two planted faults | Their victim must be the append that made the hold. | They once picked a `hold_if_new` that held nothing, and so spoiled nothing. |
+
+A model that wrote none of those changes then read them. It ran none of them.
+
+| change | verdict |
+| --- | --- |
+| The wait for health | It excuses no other name. It is slightly looser, since that restart would also cure a stall that the same leader had. |
+| The end of faults | Slightly looser. It takes the error's word that held records have half of the room, and its trim could end an unrelated stall. It happens only with a capacity, and each time is counted as `L19`. |
+| A signal that returns false, the clean-up, the planted faults and the refusal of a point | Sound. |
+| The steps under a limit of 8 or more | The table omits this. Outside floods most now take 35 ms or less, so more use loans and fewer overlap. The floods last twice as long, and the rule is the same. |
+
+## Cases whose own scenes failed
+The model that changed these wrote none of the product. Their verdicts and limits are the same.
+
+| case | change | why |
+| --- | --- | --- |
+| `old-held-file-is-never-mended`, `old-held-file-gives-another-tags-records` | They watch the held file itself, and not all files with such a name. | A pass now has a scratch file that is named like one, so they stopped before their question. |
+| `python-alarm-hangs-a-call-for-ever` | It keeps its watchdogs' threads until it ends. | One alarm of 1,000 came in a weak reference's callback, where Python ignores exceptions. Freeing a thread runs one. |
