@@ -805,9 +805,8 @@ A model that wrote none of those changes then read them. It ran none of them.
 | The steps under a limit of 8 or more | The table omits this. Outside floods most now take 35 ms or less, so more use loans and fewer overlap. The floods last twice as long, and the rule is the same. |
 
 ## Cases whose own scenes failed
-The model that changed these wrote none of the product. Their verdicts and limits are the same.
+The model that changed these two wrote none of the product. Their verdicts and limits are the same.
 
 | case | change | why |
 | --- | --- | --- |
 | `old-held-file-is-never-mended`, `old-held-file-gives-another-tags-records` | They watch the held file itself, and not all files with such a name. | A pass now has a scratch file that is named like one, so they stopped before their question. |
-| `python-alarm-hangs-a-call-for-ever` | It keeps its watchdogs' threads until it ends. | One alarm of 1,000 came in a weak reference's callback, where Python ignores exceptions. Freeing a thread runs one. |

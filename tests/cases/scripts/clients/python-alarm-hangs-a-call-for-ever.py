@@ -32,14 +32,12 @@ def main():
 
     with Cluster(engines=1) as c:
         client, lost, hung, began = metalog.Client(configured_engine(c), timeout=0.5), 0, 0, time.time()
-        # Freeing a thread runs a weak reference's callback, in which Python itself would swallow an alarm.
-        n, watchdogs = 0, []
+        n = 0
         signal.signal(signal.SIGALRM, on_alarm)
         signal.signal(signal.SIGUSR1, on_stuck)
         for _ in range(1000):
             n += 1
             watchdog = threading.Timer(10, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1))
-            watchdogs.append(watchdog)
             watchdog.start()
             try:
                 signal.setitimer(signal.ITIMER_REAL, random.uniform(0.002, 0.01))
