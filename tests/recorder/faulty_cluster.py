@@ -319,6 +319,7 @@ class Cluster:
                 )
             # A sequencer that started during a replacement has read the old node in its file.
             if any(f" {n.name} is in the leading sequencer's file" in done.stderr for n in self.retired):
+                print("The leader is restarted, since its file names a replaced node.", flush=True)
                 self.leader().stop(signal.SIGTERM)
             time.sleep(0.5 if good < 2 else 0)
         return good == 2

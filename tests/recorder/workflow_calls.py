@@ -448,6 +448,10 @@ def check(c):
                 "a signal's ID is refused, and no forgotten workflow had it",
                 e,
             )
+        elif e["op"] == "flow.close" and "no workflow with this ID" in e.get("message", ""):
+            end = next((r["seq"] for r in records[e["flow"]] if r["id"] == "result"), None)
+            is_forgotten = c.may_forget(end) < e["t1"] if end else c.gaps
+            need(is_forgotten, "W5 (forgotten)", "a workflow that wasn't forgotten is unknown", e)
         elif "error" in e:
             need(
                 e["error"] in ("unavailable", "overloaded", "disk_full", "trimmed"),
