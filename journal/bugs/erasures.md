@@ -802,19 +802,17 @@ So the restore also reads the anchors in the host's storage folders, and warns i
 | A field of its own in `Erasure`. | Five formats embed that struct, and three of them are released. |
 
 **Where it meets other features:** Trims and holds are the argument above. A second restore limits the list again. A late attempt gets the same list or a refusal. Quotas play no part.
-A backup from before finalizing must stay open to 0.5.0, so its restore orders a plain list. Until now it ordered digests that 0.5.0 doesn't know, whose purge would then have erased the spared records (reasoned).
+A backup from before finalizing must stay open to 0.5.0. So the details lie in front of the digests, in words that are lower than any of those, and its search by halving still finds every digest. Until now such a restore ordered digests that 0.5.0 doesn't know, whose purge would then have erased the spared records (reasoned).
 
-**Cost:** A list with a held copy is three times as long, at most 393 kB, and weighs that much more toward the 100,000 that may wait. Other lists are unchanged.
+**Tried first:** Such a restore stripped the details, and I argued that no list could serve both releases. A model that checked the argument refuted it. A twin then still stayed on hosts that lacked the erasure. Raising the version there would have closed the way back, and a refusal would have blocked a disaster's only restore.
 
-**Left:** A plain list that fits a twin. It has two sources.
+**Cost:** A list with a held copy is four times as long, at most 524 kB, and weighs that much more toward the 100,000 that may wait. Other lists are unchanged.
 
-- 0.5.0 made it. That can't be fixed. The list holds a hash and no number, and the metalog drops it after the purge, so no later release can tell that it spared too much.
-- It is ordered after a restore or promotion to a point from before finalizing that has both records, and a further tag holds the first. That isn't fixed. I took it for impossible, since 0.5.0's purge sees one digest for both entries. A model that checked the proof refuted it: the restore could name the later record by its place, [as it once did for version 1](backups.md#going-back-by-a-restore-erases-later-records). But every carrying host would have to read every shard, which a standby and a download don't have.
-
+**What can't be fixed:** What 0.5.0 does itself. Its lists have a hash and no number, and the metalog drops them after the purge, so no later release can tell that one spared too much. Its purge also ignores the details, if a host goes back to it before a restore's purge has ended.
 A restore's host that carries such a list still erases the twin by its number. The way out elsewhere is to erase the whole tag, which spares nothing.
 An unreadable twin's bytes may also lie in a trimmed segment until that is freed. They equal those of the record that the caller chose to keep.
 
-**Test:** `tests/backup/twins_test.cc`. The stories of the three ways fail without the fix. `GoesWithTheWholeTagOnHostsThatLackedTheErasure` tests the way out.
+**Test:** `tests/backup/twins_test.cc`. The stories of the three ways fail without the fix. `TwinThatTheLastReleaseSpared.GoesWithTheWholeTag` tests the way out.
 
 ## unreadable-headers-stop-shards-at-a-purge
 

@@ -1,6 +1,7 @@
 // A record is trimmed, and its ID is used again with the same data. The later one is held, trimmed and copied
 // forward, and then an erasure of the first spares it by its content, which its twin shares.
 #include "backup/sim_standby.h"
+#include "server/storage/erase/spared.h"
 
 namespace metalog::sim {
 namespace {
@@ -178,10 +179,9 @@ struct TwinBeforeFinalizing : TwinThatAFurtherTagHolds {
   TwinBeforeFinalizing() : TwinThatAFurtherTagHolds(second_release()) {}
 
   void erase_after_a_backup_and_finalizing() {
-    later = note_again({});
+    copy_the_later_one_first();
     back_up();
     finalize();
-    trim_and_free();
     client.erase_and_wait({tag, first});
   }
 };
@@ -206,21 +206,61 @@ TEST_F(TwinBeforeFinalizing, IsRuledOutForATagThatHasLostNoRecord) {
   expect_id(cluster, whole, kept, "kept");
 }
 
-TEST_F(TwinBeforeFinalizing, IsErasedByARestoreThatLeavesTheWayBackToTheLastRelease) {
-  erase_after_a_backup_and_finalizing();
-  ASSERT_TRUE(restore(cluster));
-  client.erase_and_wait({tag, first});
-  EXPECT_THAT(cluster.state().erasures().at(1).spared, testing::SizeIs(1)) << "a plain list";
-  expect_only_the_first_erased();
-}
-
-// That is the way out wherever a plain list may have spared a twin.
-TEST_F(TwinBeforeFinalizing, GoesWithTheWholeTagOnHostsThatLackedTheErasure) {
+TEST_F(TwinBeforeFinalizing, IsErasedInARestoreToThenOnHostsThatLackedTheErasure) {
   erase_after_a_backup_and_finalizing();
   for (const Node* node : cluster.nodes(Role::kStorage)) node->wipe();
   ASSERT_TRUE(restore(cluster));
+  client.erase_and_wait({tag, first});
+  EXPECT_EQ(cluster.state().version(), kSecondClusterVersion);
+  expect_only_the_first_erased();
+}
+
+struct TwinThatTheLastReleaseSpared : TwinBeforeFinalizing {
+  // So many hosts know of the erasure, the sequencers' first.
+  void restore_with_its_list(size_t hosts) {
+    erase_after_a_backup_and_finalizing();
+    const State lost = cluster.state();
+    Erasure plain = lost.erasures().at(1);
+    plain.spared = {plain.spared.back()};
+    add_later_history = [&](backup::OldMetalogs& old) {
+      if (hosts == 0) return;
+      --hosts;
+      old.read_listed(lost.incarnations(), lost.index(), 1, {plain});
+    };
+    for (const Node& node : cluster.nodes()) node.wipe();
+    ASSERT_TRUE(restore(cluster));
+    add_later_history = nullptr;
+  }
+};
+
+TEST_F(TwinThatTheLastReleaseSpared, IsErasedByTheHostsThatCarryTheErasure) {
+  restore_with_its_list(SIZE_MAX);
+  client.erase_and_wait({tag, first});
+  ASSERT_THAT(cluster.state().erasures().at(1).spared, testing::SizeIs(1));
+  expect_only_the_first_erased();
+}
+
+TEST_F(TwinThatTheLastReleaseSpared, GoesWithTheWholeTag) {
+  restore_with_its_list(1);
   client.erase_and_wait({tag, client.tail()});
+  ASSERT_EQ(cluster.state().erasures().count(), 2);
   expect_erased(cluster, first);
+}
+
+// That release would erase a record that its search missed.
+TEST(SparedList, HasEveryDigestWhereTheLastReleaseSearches) {
+  Random random(1);
+  for (const uint64_t lowest : {uint64_t{0}, uint64_t{UINT32_MAX}, uint64_t{UINT32_MAX} + 1}) {
+    for (std::vector<storage::SparedRecord> records{{lowest, SeqNum(UINT32_MAX), UINT32_MAX}};
+         records.size() < 40; records.push_back(
+             {random.next(), SeqNum(random.next() >> 8), static_cast<uint32_t>(random.next())})) {
+      const Erasure erasure{.spared = storage::pack_spared(records, true)};
+      EXPECT_EQ(storage::has_details(erasure), lowest > UINT32_MAX);
+      EXPECT_EQ(storage::spared_through(erasure, SeqNum::max()), erasure.spared);
+      for (const storage::SparedRecord& record : records)
+        EXPECT_TRUE(std::ranges::binary_search(erasure.spared, record.digest));
+    }
+  }
 }
 
 }  // namespace

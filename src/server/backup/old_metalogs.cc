@@ -42,7 +42,7 @@ wire::Carried still_carried(Env& env) {
 }  // namespace
 
 Erasure limited_to(const State& cut, Erasure erasure) {
-  erasure.spared = storage::spared_through(erasure, cut.tail(), cut.version() >= kThirdClusterVersion);
+  erasure.spared = storage::spared_through(erasure, cut.tail());
   erasure.upto = std::min(erasure.upto, cut.tail());
   erasure.boundary = std::min(erasure.boundary, Boundary{cut.shard(cut.home_of(erasure.tag)).epoch + 1});
   return erasure;

@@ -1,4 +1,4 @@
-// A plain list of spared records, as release 0.5.0 knows it, doesn't tell a held copy from its twins (see
+// A plain list of spared records, as release 0.5.0 makes it, doesn't tell a held copy from its twins (see
 // storage/erase/spared.h). So a restore that carries such a list erases the twins by their numbers.
 #pragma once
 

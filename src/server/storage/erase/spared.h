@@ -7,8 +7,10 @@
 // - A twin with the same further tags had left every tag before its ID was used again.
 // - A restore drops the records that lie past its cut, so it can't bring such a twin back.
 //
-// A plain list is the rising digests, and only that may be written before the third cluster version. A
-// detailed one is UINT64_MAX, the rising digests, their numbers, and the hashes of their further tags.
+// A plain list is the rising digests. A detailed one has words of 32 bits in front of those: UINT32_MAX, and
+// for each digest the two halves of the number and a hash of the further tags. They are below every digest,
+// so release 0.5.0, which only searches by halving, reads it as a plain list. A restore may thus order it at
+// any version.
 #pragma once
 
 #include "common/wire/erasure.h"
@@ -19,16 +21,16 @@ namespace metalog::storage {
 struct SparedRecord {
   uint64_t digest = 0;
   SeqNum seq;
-  uint64_t further_tags = 0;
+  uint32_t further_tags = 0;
 };
 
-uint64_t hash_of_further_tags(const RecordView& record);
+uint32_t hash_of_further_tags(const RecordView& record);
 
 std::vector<uint64_t> pack_spared(std::vector<SparedRecord> records, bool detailed);
 bool has_details(const Erasure& erasure);
 // Whether the list has that digest for this record.
 bool is_spared(const Erasure& erasure, uint64_t digest, const RecordView& record);
-// The list for a log that ends at `tail`. It keeps the details only if they are wanted.
-std::vector<uint64_t> spared_through(const Erasure& erasure, SeqNum tail, bool wants_details);
+// The list for a log that ends at `tail`.
+std::vector<uint64_t> spared_through(const Erasure& erasure, SeqNum tail);
 
 }  // namespace metalog::storage
