@@ -4,9 +4,10 @@ Nothing stops a plain step, so the Python SDK puts an asyncio task's cancel off 
 Four cases showed a dead branch that took a signal or a queue's item, made a charge, or never ended.
 
 ## The rule
-While a task owes a cancel, the tasks that it has started are *held*. No wait ends, and no marked step is called or given its outcome.
+While a task owes a cancel, the tasks that it has started are *detained*. No wait ends, and no marked step is called or given its outcome.
 An unmarked sleep still ends, since it may be a plain step's deadline. Once the cancel is given, asyncio decides whom it reaches, and the others go on.
 A task that is nothing but a queue's `get` gets its cancel at once.
+The word was "held" at first, as it still is below and in the stored name of the patch. The code now keeps that word for tags.
 
 ## What was tried
 `Drops` cancels 310 small trees of steps, waits, queues, shields, `gather` and `TaskGroup`, and replays each.

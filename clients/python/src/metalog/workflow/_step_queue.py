@@ -20,7 +20,7 @@ class StepQueue:
         self._dispatch = dispatch
         self._uncalled: list[Step] = []
         self._recording: list[Step] = []  # They have queued a record, and go on when the history does.
-        self.held: list[Step] = []  # By a task's cancel that has been put off.
+        self.detained: list[Step] = []  # By a task's cancel that has been put off.
         self.fails_at = math.inf  # When to `take` again at the latest, by the monotonic clock.
         self.failure: Exception | None = None  # With which a step has ended the run.
         self._due_starts: deque[Step] = deque()
@@ -48,12 +48,12 @@ class StepQueue:
     def take(self) -> list[Step]:
         """It raises the error of a step that this run has given up."""
         uncalled, failed, dispatch = [], [], self._dispatch
-        steps, self.held = self.held + self._uncalled, []
+        steps, self.detained = self.detained + self._uncalled, []
         for it in steps:
             if it not in self._pending or it.position():
                 continue
-            if it.is_held() and not it.is_interrupted():
-                self.held.append(it)
+            if it.is_detained() and not it.is_interrupted():
+                self.detained.append(it)
             else:
                 uncalled.append(it)
                 if it.failure:
