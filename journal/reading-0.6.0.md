@@ -74,7 +74,7 @@ They ran once, on 46ae4405.
 | `covered` | 449 | 15 | Four [had gone stale](changed-fault-tests.md#covered-cases-that-had-gone-stale), one was too slow and passed with more time, and one lacked `metalog-next`. |
 | `timed` | 83 | 8 | Two lacked the client's libraries. In one, Python itself swallowed the case's alarm. Three missed a time on cores that were overloaded. |
 
-The seventh timed case to fail, `carried-chain-stops-a-paced-batch-without-its-refund`, does so in TypeScript with 0.5.0 too. It fails near half of the function's timeout, where a run starts a sleep and leaves its step to the next run. If that comes after the sleep's end, the cancel interrupts the sleep (reasoned).
+The seventh timed case to fail, `carried-chain-stops-a-paced-batch-without-its-refund`, does so in TypeScript with 0.5.0 too. It fails near half of the function's timeout, where a run starts a sleep and leaves its step to the next run. If that comes after the sleep's end, the cancel interrupts the sleep (reasoned). That was later [traced and fixed](bugs/cancels.md#cancel-cuts-a-sleep-short-beside-an-unclaimed-step).
 
 ## The recorder and the simulator at 9476ba63
 Of the recorder's seeds 91000 to 91039, 37 were clean, beside a sweep of the simulator. Two raised an alarm, and both had a capacity of 32 MiB. In 91023 held records had half of a shard's room, so a schedule stayed overdue. In 91032 a restore was refused for lack of room. Neither gave a wrong answer, and neither is traced. 91034 had no verdict after six minutes, and was ended.

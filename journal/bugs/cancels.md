@@ -109,6 +109,36 @@ Their waits make no notes, so their idle time counts from their last record. Oth
 
 **Test:** The case of this name.
 
+## cancel-cuts-a-sleep-short-beside-an-unclaimed-step
+
+**A cancel cut a pacing sleep short if a run had ended before its step, and a refund was lost**
+
+**Found by:** The case `carried-chain-stops-a-paced-batch-without-its-refund`, in both SDKs and in 0.5.0.
+
+**How it showed:** A cancelled shipment stopped at parcel 102 of 150, and never got to the wait whose handler refunds. Its history had a sleep of 50 ms, a late run's suspension 14 ms later, and the step's claim 73 ms after the sleep's start (measured).
+
+**Cause:** After a cancel, a plain sleep ended only beside a step that had been claimed by then. A late run records a sleep and leaves its step to the next run. A crash, a limit or the gap between two steps of a branch puts a claim off in the same way.
+So the cancel landed in a sleep that it could never have reached in a single run.
+
+**Fix:** The sleep also ends beside an unclaimed step that is sure to be made, and beside a signal that is being sent. So putting a claim off has the same effect as a slow step. Steps that the cancel will stop don't count.
+If the sleep was running at the cancel, [nor do](#outage-lets-a-cancelled-sleep-run-into-a-charge) those that have a limit, or that a later wait has led to.
+
+| option | verdict |
+| --- | --- |
+| A late run also claims the steps that began with a sleep | It misses crashes, limits and a branch's second step. |
+| A sleep is recorded only with its step's claim | A deadline would no longer cover the wait for a limit. |
+| A patch of the SDK's own | The next run claims the step before it can know that the sleep has ended. That claim lacks the patch, and so selects the old path. |
+| The new rule as a belief alone | A handler of 0.5.0 may have left no record, or one with the same name as the other path's, so the replay could change sides unnoticed. |
+| The sleep's record says `before_claims`, and that is a belief (chosen) | A sleep that 0.5.0 has begun replays exactly as before. The belief covers a run of 0.5.0 that interrupts a newer sleep. |
+
+The rule reads only the round's own history, so trims, holds, erasures and late attempts don't meet it. A restart's copy keeps the field, and a restore that loses a claim no longer moves the cancel.
+
+**Cost:** 21 bytes in each sleep's record. If a sleep begins after the cancel, and another branch's plain step waits for its limit for longer, the sleep's branch now goes on, as beside a step that is being retried. A paced batch under a limit leaves the same history, and needs that. An SDK of 0.5.0 stops with a mismatch at a round that has gone on in this way, until a newer one gets the call. These are reasoned.
+
+**Not covered:** A sleep that 0.5.0 has begun keeps the old rule. A cancel that comes during a sleep interrupts it if its step is still waiting for a limit, since no step is under way then.
+
+**Test:** The seven tests in `tests/sdk/test_workflow_cancels.py` whose names begin with `test_a_sleep_`. Three failed without the fix in both SDKs, and each of the others fails without one of its conditions.
+
 ## cancel-drains-a-limiter-of-charges
 
 **A cancel made a limiter charge all its queued jobs**
@@ -393,7 +423,7 @@ cancel to the refund.
 
 **Cost:** Those loops are endless again.
 
-**Test:** The case of this name. It needs a quiet machine, since a sleep that ends before its step is claimed is interrupted anyway.
+**Test:** The case of this name. It later showed [a second bug](#cancel-cuts-a-sleep-short-beside-an-unclaimed-step).
 
 ## caught-error-ends-anothers-refund
 
@@ -1465,6 +1495,22 @@ Nor is it if the lock was taken by hand or within an `asynccontextmanager`, or i
 **Fix:** See [What a bulk call reaches](../bulk-calls.md). 
 
 **Test:** `test_a_bulk_call_goes_on_past_what_it_cannot_reach_and_then_fails` in tests/dispatcher/test_finding.py.
+
+## outage-lets-a-cancelled-sleep-run-into-a-charge
+
+**After an outage, a cancelled order's sleep ran into its charge**
+
+**Found by:** A model that tried to break [the fix for pacing sleeps](#cancel-cuts-a-sleep-short-beside-an-unclaimed-step), whose first form brought it. No release had this.
+
+**How it showed:** While the function was down, an address came, then the cancel, and then a cooling-off sleep ran out. The label's step was unclaimed all that time, so the sleep ended, and its branch charged.
+
+**Cause:** Every unclaimed step counted as under way.
+
+**Fix:** For a sleep that was running at the cancel, a step counts only if it has no limit, and steps have followed one another since the sleep began. In a single run, one of those would have been under way throughout.
+
+**Rejected:** Counting no unclaimed step for such a sleep. A cancel that came between a late run and the next would still have lost its refund.
+
+**Test:** The case of this name, and `test_a_sleep_that_was_running_is_interrupted_though_a_step_is_yet_to_come`.
 
 ## outage-lets-the-refund-overtake-the-charge
 
