@@ -1,10 +1,11 @@
 """Finds the highest offered rate at which cold resumes keep a p99 of 50 ms.
 
 Storage copies held records only now and then, and is much slower meanwhile. A short trial can miss that, so
-a rate counts only once it has held for the whole time. The search comes from above, since a rate that is too
-high mostly fails early.
+a rate counts only once it has held for the whole time. The search begins high, since a rate that is too high
+mostly fails early. It descends until a rate holds, and then climbs until one fails.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -20,6 +21,8 @@ LEAST_COLD = 0.8
 STEP_DOWN = 0.9
 # After a slice in which most resumes were slow.
 LONG_STEP_DOWN = 0.8
+# Of the lowest rate that has failed. The search climbs no closer to it.
+CLOSEST_SHARE = 0.95
 # Of the first rate. Below that the search gives up.
 LEAST_SHARE = 0.05
 
@@ -64,13 +67,18 @@ def find_deep_rate(offer: Offer, first_rate: float, share: float, seconds: float
     """`offer` runs an open loop at a rate for some seconds. `share` of its steps begin with a cold resume."""
     search = Search()
     rate = int(first_rate)
-    while rate > LEAST_SHARE * first_rate:
+    while LEAST_SHARE * first_rate < rate < CLOSEST_SHARE * min(search.failed_rates, default=math.inf):
         has_held, slices = run_trial(offer, rate, share, seconds)
-        if has_held:
-            is_cold_enough = resumes_in(slices) > LEAST_COLD * share * begun_in(slices)
-            search.rate, search.slices = rate if is_cold_enough else 0, slices
+        if not has_held:
+            search.failed_rates.append(rate)
+            if search.rate:
+                break
+            is_far_off = 2 * slow_in(slices[-1:]) > resumes_in(slices[-1:])
+            rate = int(rate * (LONG_STEP_DOWN if is_far_off else STEP_DOWN))
+        elif resumes_in(slices) > LEAST_COLD * share * begun_in(slices):
+            search.rate, search.slices = rate, slices
+            rate = math.ceil(rate / STEP_DOWN)
+        else:
+            search.slices = search.slices or slices
             break
-        search.failed_rates.append(rate)
-        is_far_off = 2 * slow_in(slices[-1:]) > resumes_in(slices[-1:])
-        rate = int(rate * (LONG_STEP_DOWN if is_far_off else STEP_DOWN))
     return search

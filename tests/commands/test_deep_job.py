@@ -34,6 +34,20 @@ class DeepRate(unittest.TestCase):
             rate = find_deep_rate(Servers(calm, slowed).offer, 25_000, 0.1, 20).rate
             self.assertTrue(0.9 * slowed <= rate <= slowed, (calm, slowed, rate))
 
+    def test_may_be_above_the_first_rate(self) -> None:
+        for calm, slowed in (26_000, 26_000), (60_000, 60_000), (90_000, 40_000):
+            search = find_deep_rate(Servers(calm, slowed).offer, 25_000, 0.1, 20)
+            self.assertTrue(0.9 * slowed <= search.rate <= slowed, (calm, slowed, search.rate))
+            self.assertEqual(len(search.failed_rates), 1)
+
+    def test_tries_the_rate_that_a_long_step_down_has_passed(self) -> None:
+        def offer(rate: int, seconds: float) -> dict[str, Any]:
+            report = Servers(23_000, 23_000).offer(rate, seconds)
+            return report | {"slow_cold_resumes": 4 * report["slow_cold_resumes"]}
+
+        search = find_deep_rate(offer, 25_000, 0.1, 20)
+        self.assertEqual((search.rate, search.failed_rates), (22_223, [25_000]))
+
     def test_is_zero_if_nothing_holds(self) -> None:
         self.assertEqual(find_deep_rate(Servers(0, 0).offer, 25_000, 0.1, 20).rate, 0)
 
@@ -71,7 +85,8 @@ class DeepJob(unittest.TestCase):
         self.assertIn("NOT DEEP", output)
         self.assertEqual(sum(run["steps"] for run in report["ageing"]["runs"]), 192_000)
         self.assertGreater(report["depth"]["trimmed_before"], 19_000)
-        self.assertLessEqual(report["deep rate at 10%"]["rate"], report["closed loop"]["steps_per_s"])
+        deep = report["deep rate at 10%"]
+        self.assertTrue(all(deep["rate"] < rate for rate in deep["failed_rates"]), deep["failed_rates"])
         self.assertIn("wakes", report)
         for name in "resume of 20", "after a restart", "after a failover":
             (run,) = report[name]["runs"]
