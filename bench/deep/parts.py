@@ -117,11 +117,11 @@ class Parts:
         self.closed_loop("wakes", f"--wake {WAKE_STEPS}")
 
     def deep_rates(self, shares: list[float]) -> None:
-        """More resumes allow no higher rate, so a larger share's search begins at the headline's result."""
+        """The headline's search begins at the closed loop's rate, and the others' at its result."""
         closed = self.results["closed loop"]["steps_per_s"]
         headline = 0
         for share in sorted(shares, key=lambda share: share != HEADLINE_SHARE):
-            rate = self.deep_rate(share, headline if headline and share > HEADLINE_SHARE else closed)
+            rate = self.deep_rate(share, headline or closed)
             headline = rate if share == HEADLINE_SHARE else headline
 
     def deep_rate(self, share: float, first_rate: float) -> int:

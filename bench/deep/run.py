@@ -78,6 +78,7 @@ def main() -> None:
             parts.closed_loop()
         if "rate" in arguments.only:
             parts.deep_rates(arguments.shares)
+            parts.closed_loop("closed loop, later")
         if "wakes" in arguments.only:
             parts.wakes()
         parts.note_depth()

@@ -87,7 +87,7 @@ class DeepJob(unittest.TestCase):
         self.assertGreater(report["depth"]["trimmed_before"], 19_000)
         deep = report["deep rate at 10%"]
         self.assertTrue(all(deep["rate"] < rate for rate in deep["failed_rates"]), deep["failed_rates"])
-        self.assertIn("wakes", report)
+        self.assertLessEqual({"closed loop, later", "wakes"}, set(report))
         for name in "resume of 20", "after a restart", "after a failover":
             (run,) = report[name]["runs"]
             self.assertEqual(run["cold_resume_ms"]["count"], run["steps"])
