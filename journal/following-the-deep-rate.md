@@ -102,9 +102,22 @@ Skipping births while a loop is busy was rejected by reasoning, and not measured
 **The best plan is to begin a page only at a tag's fourth record,** whether by a birth or by a fetch, and then to make it whole with three reads. The young tags would run as they do with `storage.live=0`, at 0.9 times.
 In the deep job a shipment would pay those three reads and about three more for its early steps, or 0.3 a step, and write a tenth less (computed). That is a fifth more reads where the deep rate only just meets its aim, so both must be timed before it goes in. It doesn't help appends to tags that have a page. For those, a page could stay behind once it has gained several records unread, and be healed later.
 
-## The finished build was slower
-9476ba63 ran by turns with 0.5.0 on a quiet host, with new seeds. [Performance](../docs/performance.md#a-deep-log) has the runs. Its closed loop did 22,000 to 33,000 steps/s, which is 0.7 to 0.9 times 0.5.0's, with 2.0 to 2.5 reads a step. The earlier build had done 41,000 and 53,000, with 1.6 to 1.8.
-The cause isn't traced. That build had 19 s more of warm-up, so pages that the ageing left behind may still be filling here. The search for a deep rate only descends from the closed loop's rate, which held at once each time. So the ratios of 1.6 to 2.4 are lower bounds. The earlier runs were these:
+## A regression that was none
+9476ba63 ran by turns with 0.5.0. Its closed loop did 22,000 to 33,000 steps/s, where an earlier build had done 41,000 and 53,000 after 19 s more of load. The search for a deep rate only descended from there, so it stopped at 1.6 to 2.4 times 0.5.0's.
+The suspects were that warm-up, and the background's floor, which had gone from a quarter of a loop to a tenth. So 662ee3d5, which has the old floor, and d5bd751e each ran closed loops of 4.5 s, one after another, from the end of the ageing (measured once each).
+
+| closed loop | 1st | 2nd | 3rd | 4th | 5th | 6th | 7th | 8th |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thousand steps/s, with the old floor | 16 | 36 | 50 | 57 | 60 | 47 | 57 | 54 |
+| with the new one | 19 | 37 | 51 | 59 | 59 | 51 | 61 | 58 |
+| its reads of the log and the index, for a step | 2.9 | 1.7 | 0.7 | 0.4 | 0.3 | 0.3 | 0.3 | 0.3 |
+| its pages filled, for a step | 0.16 | 0.06 | 0.02 | 0.01 | 0.01 | 0.01 | 0.01 | 0.01 |
+| the new one, after an ageing with reads | 54 | 54 | 42 | 52 | | | | |
+
+**The builds don't differ.** The ageing appends 135,000 records a second, which is more heads than the disk can load. So it leaves pages behind, and the first 8 s measured their filling. A pass ran in the sixth loop. The deep rates that followed were 43,776 and 42,533.
+The search now climbs too, and the closed loop runs both before it and after it. The first stays in the tables, since a user who has just loaded a log meets it.
+
+The earlier build's runs were these:
 
 | | 0.5.0 | the earlier build |
 | --- | --- | --- |
