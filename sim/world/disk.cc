@@ -26,7 +26,7 @@ class SimDisk::OpenFile final : public File {
       : disk_(disk), name_(std::move(name)), inode_(std::move(inode)), boot_(disk.boot_), direct_(direct) {}
 
   Status read(uint64_t offset, std::span<char> into) override {
-    check_alignment(offset, into.data(), into.size(), read_unit_bytes());
+    check_alignment(offset, into.data(), into.size());
     if (!usable()) return io_error();
     if (Status status = disk_.admit_read(name_, offset, into.size()); !status) return status;
     if (offset > inode_->size() || into.size() > inode_->size() - offset) {
@@ -70,10 +70,9 @@ class SimDisk::OpenFile final : public File {
   }
 
   Result<uint64_t> size() override { return inode_->size(); }
-  size_t read_unit_bytes() const override { return disk_.options.read_unit_bytes; }
 
   void start_read(uint64_t offset, std::span<char> into, Callback done) override {
-    check_alignment(offset, into.data(), into.size(), read_unit_bytes());
+    check_alignment(offset, into.data(), into.size());
     if (name_ == disk_.options.hung_file) return;
     disk_.start(
         {[=, this, done = std::move(done)]() mutable { report(std::move(done), read(offset, into)); }});
@@ -94,9 +93,8 @@ class SimDisk::OpenFile final : public File {
  private:
   bool usable() const { return boot_ == disk_.boot_ && !disk_.dead_; }
 
-  void check_alignment(uint64_t offset, const char* memory, size_t size, size_t unit = kBlockBytes) const {
-    CHECK(!direct_ ||
-          ((offset | size) % unit == 0 && reinterpret_cast<uintptr_t>(memory) % kBlockBytes == 0));
+  void check_alignment(uint64_t offset, const char* memory, size_t size) const {
+    CHECK(!direct_ || (offset | reinterpret_cast<uintptr_t>(memory) | size) % kBlockBytes == 0);
   }
 
   void report(Callback done, Status status) {

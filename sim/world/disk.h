@@ -33,8 +33,7 @@ struct DiskOptions {
   size_t failing_syncs = 0;                     // So many of the next syncs and durable writes fail with EIO.
   size_t failing_reads = 0;
   std::optional<Unreadable> unreadable;
-  std::string hung_file;                 // A read of this file that doesn't block never ends.
-  size_t read_unit_bytes = kBlockBytes;  // Half of all disks begin with a smaller one.
+  std::string hung_file;  // A read of this file that doesn't block never ends.
   size_t most_files = SIZE_MAX;
   std::string unopenable;  // Opening a file whose name begins with this fails for want of a descriptor.
 };
@@ -58,9 +57,7 @@ class SimDisk final : public Disk {
   };
 
   SimDisk(Scheduler& scheduler, Owner& owner, uint64_t seed)
-      : scheduler_(scheduler), owner_(owner), random_(seed) {
-    if (seed % 2 == 1) options.read_unit_bytes = 512;
-  }
+      : scheduler_(scheduler), owner_(owner), random_(seed) {}
 
   Result<std::shared_ptr<File>> open(const std::string& name, OpenMode mode) override;
   Result<std::vector<std::string>> list() override;

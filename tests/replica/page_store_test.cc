@@ -156,20 +156,6 @@ TEST_F(APageStore, KeepsAllButItsLastSecondThroughAPowerCutThoughTheCheckpointIs
   EXPECT_EQ(store->slots_behind(kShard), 1);
 }
 
-TEST_F(APageStore, ReadsNoMoreOfAPageThanTheDiskDemands) {
-  constexpr uint64_t kPages = 200;
-  write_many(kPages);
-  world.run_for(1100ms);
-  for (const size_t unit : {size_t{512}, kBlockBytes}) {
-    host.disk().options.read_unit_bytes = unit;
-    const uint64_t before = host.disk().counts().read_bytes;
-    EXPECT_EQ(count_readable(kPages), kPages);
-    const uint64_t mean_bytes = (host.disk().counts().read_bytes - before) / kPages;
-    EXPECT_GE(mean_bytes, unit);
-    EXPECT_LE(mean_bytes, unit + 700);
-  }
-}
-
 TEST_F(APageStore, KeepsUpWithACheckpointOrElseForgetsAll) {
   write_many(10);
   touch(1);

@@ -39,8 +39,6 @@ class File {
   // aren't written again. The size stays.
   virtual Status discard_below(uint64_t offset) = 0;
   virtual Result<uint64_t> size() = 0;
-  // A direct read's offset and size need only be multiples of this, which divides a block.
-  virtual size_t read_unit_bytes() const { return kBlockBytes; }
 
   // Not blocking. The file and the memory must stay until `done` runs. Several may be in flight, and
   // they finish in any order.

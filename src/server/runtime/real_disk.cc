@@ -39,24 +39,12 @@ class WriteLine : public std::enable_shared_from_this<WriteLine> {
   std::deque<std::pair<Transfer, File::Callback>> waiting_;
 };
 
-// Linux tells it from 6.1 on, and only for some file systems.
-size_t direct_unit_bytes([[maybe_unused]] int fd) {
-#ifdef STATX_DIOALIGN
-  struct statx facts {};
-  if (statx(fd, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) == 0 && (facts.stx_mask & STATX_DIOALIGN) != 0 &&
-      facts.stx_dio_offset_align != 0 && kBlockBytes % facts.stx_dio_offset_align == 0)
-    return facts.stx_dio_offset_align;
-#endif
-  return kBlockBytes;
-}
-
 class RealFile final : public File {
  public:
   RealFile(std::string path, Fd fd, DiskQueue& queue)
       : path_(std::move(path)),
         fd_(std::move(fd)),
         is_direct_((fcntl(fd_.get(), F_GETFL) & O_DIRECT) != 0),
-        read_unit_bytes_(is_direct_ ? direct_unit_bytes(fd_.get()) : kBlockBytes),
         queue_(queue) {}
 
   Status read(uint64_t offset, std::span<char> into) override { return run(reading(offset, into)); }
@@ -94,8 +82,6 @@ class RealFile final : public File {
     return static_cast<uint64_t>(facts.st_size);
   }
 
-  size_t read_unit_bytes() const override { return read_unit_bytes_; }
-
   void start_read(uint64_t offset, std::span<char> into, Callback done) override {
     queue_.start_transfer(reading(offset, into), std::move(done));
   }
@@ -122,7 +108,6 @@ class RealFile final : public File {
   const std::string path_;
   const Fd fd_;
   const bool is_direct_;
-  const size_t read_unit_bytes_;
   DiskQueue& queue_;
   std::weak_ptr<WriteLine> line_;
 };

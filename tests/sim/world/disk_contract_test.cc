@@ -160,21 +160,6 @@ TYPED_TEST(DiskContract, DirectWritesInFlightAllLand) {
   EXPECT_EQ(read, written);
 }
 
-TYPED_TEST(DiskContract, ADirectReadMayBeOfOneUnitAnywhere) {
-  alignas(kBlockBytes) std::array<char, 2 * kBlockBytes> written{};
-  alignas(kBlockBytes) std::array<char, kBlockBytes> read{};
-  for (size_t at = 0; at < written.size(); ++at) written[at] = static_cast<char>(at % 251);
-  const auto file = *this->disk().open("a", {.create = true, .direct = true});
-  ASSERT_TRUE(file->write(0, {written.data(), written.size()}));
-  const size_t unit = file->read_unit_bytes();
-  ASSERT_EQ(kBlockBytes % unit, 0);
-  for (size_t at = 0; at < written.size(); at += unit) {
-    file->start_read(at, {read.data(), unit}, [](const Status& status) { EXPECT_TRUE(status); });
-    this->finish_work();
-    EXPECT_EQ(Bytes(read.data(), unit), Bytes(&written[at], unit)) << at;
-  }
-}
-
 TYPED_TEST(DiskContract, AJobIsDoneAfterItHasRun) {
   std::string seen;
   this->disk().start_job([&] { this->make("a", "by a job"); },

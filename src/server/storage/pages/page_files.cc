@@ -208,17 +208,13 @@ void PageFiles::read(const Shared& file, uint64_t offset, size_t size_bytes, std
   pending_reads_.size() < kMostReadsInFlight ? issue(read) : queued_reads_.push_back(&read);
 }
 
-// Most heads are far smaller than a block, and a disk that is full of reads pays for their bytes too.
 void PageFiles::issue(Read& read) {
-  const size_t unit_bytes = read.file->handle->read_unit_bytes();
-  read.skipped_bytes = read.offset % unit_bytes;
-  const size_t size_bytes = (read.skipped_bytes + read.size_bytes + unit_bytes - 1) / unit_bytes * unit_bytes;
-  if (size_bytes > read.memory_bytes)
-    read.memory = allocate_block_memory(read.memory_bytes = padded_to_blocks(size_bytes));
+  const size_t size_bytes = padded_to_blocks(read.offset % kBlockBytes + read.size_bytes);
+  if (size_bytes > read.memory_bytes) read.memory = allocate_block_memory(read.memory_bytes = size_bytes);
   read.sweeps_done = read.file->sweeps_done;
   read.id = pending_reads_.begin();
   read_bytes_ += size_bytes;
-  read.file->handle->start_read(read.offset - read.skipped_bytes, {read.memory.get(), size_bytes},
+  read.file->handle->start_read(read.offset / kBlockBytes * kBlockBytes, {read.memory.get(), size_bytes},
                                 [this, &read](const Status& status) { on_read(read, status); });
 }
 
@@ -231,7 +227,7 @@ void PageFiles::on_read(Read& read, const Status& status) {
     issue(*queued_reads_.front());
     queued_reads_.pop_front();
   }
-  Bytes bytes(read.memory.get() + read.skipped_bytes, read.size_bytes);
+  Bytes bytes(read.memory.get() + read.offset % kBlockBytes, read.size_bytes);
   if (!status || read.file->is_removed) bytes = {};
   read.file.reset();
   std::exchange(read.done, nullptr)(read.check ? format_.content_of(bytes, *read.check) : bytes);

@@ -92,7 +92,6 @@ class PageFiles {
     ReadDone done;
     BlockMemory memory;
     size_t memory_bytes = 0;
-    size_t skipped_bytes = 0;  // At the start of `memory`.
     uint64_t sweeps_done = 0;
     PendingReads::Id id = 0;
   };
