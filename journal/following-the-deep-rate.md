@@ -117,6 +117,9 @@ The suspects were that warm-up, and the background's floor, which had gone from 
 **The builds don't differ.** The ageing appends 135,000 records a second, which is more heads than the disk can load. So it leaves pages behind, and the first 8 s measured their filling. A pass ran in the sixth loop. The deep rates that followed were 43,776 and 42,533.
 The search now climbs too, and the closed loop runs both before it and after it. The first stays in the tables, since a user who has just loaded a log meets it.
 
+Each node's own counters showed more, in a later run. At the end of the ageing two pages in five were behind, and the successors had next to none: they had pulled 0.8 GB each of the 2.2 that a primary had written. Both had caught up within 14 s.
+A pull that takes over 50 ms is followed by as long a pause, and a saturated loop's probably all do. So a failover during such a load is cold. Pulling harder would slow the load further, since the disk is full, so that stays.
+
 The earlier build's runs were these:
 
 | | 0.5.0 | the earlier build |
@@ -132,3 +135,26 @@ The earlier build's runs were these:
 | and just after a restart of all storage nodes | 26 to 29 | 7.1; 3.3; 5.2 |
 | 20,000 resumes at once, in thousands a second | 3.0 to 3.7 | 31; 33; 13 |
 | room on the disks, in GB | 10.5 | 12.7 to 15.1 |
+
+## Reads by sectors gained nothing
+The fit above promised an eighth of the disk's time for reads of 512 bytes. With that room, the thread that starts reads might have paid too. So one cluster switched between the four variants every 2.3 s, in a shuffled order, under a closed loop with a tenth of cold resumes. These are the medians of eight turns (measured).
+
+| | thousand steps/s | kB read from pages for a step | a loop's µs for a step | a disk read, in ms |
+| --- | --- | --- | --- | --- |
+| **whole blocks** | **54** (43 to 57) | 8.8 | 49 | 2.5 |
+| sectors | 48 (40 to 63) | 4.4 | 52 | 2.9 |
+| whole blocks, started by a thread | 54 (46 to 60) | 8.3 | 44 | 2.7 |
+| sectors, started by a thread | 53 (42 to 63) | 4.2 | 44 | 2.8 |
+
+Half the bytes made no read quicker, and a tenth off the loop made no step quicker. So this disk is bound by the number of its reads, and the fit by bytes was wrong for reads under a block, which is its physical sector. Neither is kept.
+The commit "Read a tag page by sectors where the disk allows it" has the code and its tests, for a disk that is short of bandwidth.
+
+## Why young tags still get pages
+The plan to begin a page at the fourth record wasn't built. All of this is reasoned, apart from the profile.
+
+- **It costs the deep job reads, and reads are its limit.** It adds a fifth (computed above), where the deep rate has less than that to spare.
+- **It only puts the cost off.** Shipments have 20 records, so the load of young tags is the first minute of any held load. From the fourth record on, each step would pay as it does now.
+- **It needs a count for each young tag,** which a restart loses. Those tags' first resumes would then be cold.
+- **No single part of the cost is large.** With 700,000 held shipments on six busy cores, copies took 9% of storage's CPU, the table's cache misses 6%, and the allocator 5% (measured once).
+
+Leaving a page behind after a few unread appends would speed a bulk load up. But a resume after it would read each record from the log, which is what pages are for.
