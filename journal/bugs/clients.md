@@ -550,6 +550,9 @@ And with two nodes that were removed while down, the third's old disk would stil
 
 **Test.** `tests/sdk/test_interruptions.py`.
 
+**A second cause.** The case later lost one to six of 1,000 exceptions, in four runs of four. The drivers were in a `WeakSet`, which runs Python code when one is freed, and Python ignores an exception there.
+The set now has a callback in C, and the case passed in five runs of five. The workflows' weak dictionary and finalizers have the same shape, but run far more rarely (reasoned).
+
 ## python-error-is-caught-as-another-class
 
 **A recorded error was caught as another class**

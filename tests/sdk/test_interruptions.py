@@ -2,11 +2,13 @@
 
 import asyncio
 import errno
+import gc
 import itertools
 import socket
 import sys
 import unittest
 import warnings
+import weakref
 from pathlib import Path
 
 import metalog
@@ -126,3 +128,19 @@ class Interruptions(unittest.TestCase):
             self.assertEqual(
                 asyncio.run(lose("_on_alarm", "call_later", endpoint, timeout=0.2)).code, "unavailable"
             )
+
+    def test_freeing_a_client_runs_no_code_in_which_an_exception_would_be_lost(self):
+        client, called = metalog.Client(self.endpoint, **self.options), []
+        client.tail()
+        freed = weakref.ref(client._drivers[0])
+        gc.collect()
+        gc.disable()
+        self.addCleanup(gc.enable)
+        client.close()
+        sys.settrace(lambda frame, *_: called.append(frame.f_code.co_qualname))
+        try:
+            del client
+            gc.collect()
+        finally:
+            sys.settrace(None)
+        self.assertEqual((freed(), called), (None, []))

@@ -16,7 +16,8 @@ from .errors import MetalogError
 FLUSH_EVERY = 128
 _IDLE_SECONDS = 0.01
 
-_drivers: "weakref.WeakSet[Driver]" = weakref.WeakSet()
+# A WeakSet calls Python code when a driver is freed, and a signal handler's exception would be lost in that.
+_drivers: "set[weakref.ref[Driver]]" = set()
 
 
 class Driver:
@@ -25,7 +26,7 @@ class Driver:
         self._session = self._new_session()
         self._sockets: list[Socket] = []
         self._pid = os.getpid()
-        _drivers.add(self)
+        _drivers.add(weakref.ref(self, _drivers.discard))
 
     def close_sockets(self) -> None:
         for transport in self._sockets:
@@ -96,7 +97,7 @@ class Driver:
 
 def _leave_connections_to_parent() -> None:
     """A child that never calls would otherwise keep them open after the parent has closed them."""
-    for driver in list(_drivers):
+    for driver in filter(None, [it() for it in list(_drivers)]):
         driver.close_sockets()
 
 
