@@ -1,4 +1,4 @@
-"""Late seconds: a step that fails, is shed or is late adds one over the rate offered when it was due."""
+"""The drill's report: the late seconds of each phase, as a table, as JSON and as a picture."""
 
 import argparse
 import json
@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import cpu
+from bounds import late_seconds
 
 _TICK_S = 0.1
 _KINDS = ("generator", "engine", "storage")
@@ -28,7 +29,7 @@ class Timeline:
 
     def __init__(self, start: float, results: list[dict[str, Any]]) -> None:
         self.arrivals: Counter[int] = Counter()
-        self.late: Counter[int] = Counter()
+        self.timely: Counter[int] = Counter()
         self.longest_wait_ms: dict[int, float] = {}
         for result in results:
             if result["tenant"] in ("ageing", "peak", "flood", "wave"):
@@ -40,18 +41,19 @@ class Timeline:
             first = round((result["start_unix_ms"] / 1000 - start) / _TICK_S)
             for tick, (arrivals, timely, *waits) in enumerate(zip(*columns, strict=True), first):
                 self.arrivals[tick] += arrivals
-                self.late[tick] += arrivals - timely
+                self.timely[tick] += timely
                 self.longest_wait_ms[tick] = max(self.longest_wait_ms.get(tick, 0), *waits)
         self.ticks = range(max(self.arrivals) + 1)
 
     def phase(self, name: str, ticks: range) -> Phase:
         seconds = len(ticks) * _TICK_S
+        arrivals = [self.arrivals[tick] for tick in ticks]
         return Phase(
             name,
             ticks.start * _TICK_S,
             seconds,
-            sum(self.arrivals[tick] for tick in ticks) / seconds,
-            sum(_TICK_S * self.late[tick] / self.arrivals[tick] for tick in ticks if self.arrivals[tick]),
+            sum(arrivals) / seconds,
+            late_seconds(arrivals, (self.timely[tick] for tick in ticks), _TICK_S),
             max(self.longest_wait_ms.get(tick, 0) for tick in ticks),
         )
 
@@ -61,7 +63,7 @@ def _plot(timeline: Timeline, phases: list[Phase], picture: Path) -> None:
 
     figure, (rates, waits) = plt.subplots(2, sharex=True, figsize=(11, 5), layout="constrained")
     seconds = [tick * _TICK_S for tick in timeline.ticks]
-    for label, counts in ("offered", timeline.arrivals), ("late", timeline.late):
+    for label, counts in ("offered", timeline.arrivals), ("late", timeline.arrivals - timeline.timely):
         rates.plot(
             seconds, [counts[tick] / _TICK_S / 1000 for tick in timeline.ticks], linewidth=1, label=label
         )

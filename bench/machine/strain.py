@@ -24,7 +24,7 @@ from pathlib import Path
 from cluster import ROLES, ROOT, Cluster, fresh_cluster
 
 sys.path.append(str(ROOT / "bench/scale"))
-from bounds import FLOOD_TIMES_PEAK, UNMOVED, Json, Trouble, Verdict
+from bounds import FLOOD_TIMES_PEAK, UNMOVED, Json, Trouble, Verdict, late_seconds
 
 _WARMUP_S = 10  # Longer than the log is kept, so that memory has settled.
 _CALM_S = 4
@@ -116,20 +116,14 @@ def _is_whole(cluster: Cluster) -> bool:
     return True
 
 
-def _late_seconds(timeline: Json) -> float:
-    ticks = zip(timeline["arrivals"], timeline["timely"], strict=True)
-    return float(
-        sum(1 - timely / arrivals for arrivals, timely in ticks if arrivals) * timeline["tick_ms"] / 1000
-    )
-
-
 def _judge(scenario: str, result: Json, length: float, peak: float) -> list[Verdict]:
     trouble = Trouble(result, _CALM_S, _CALM_S, _CALM_S + length)
     match scenario.split("-"):
         case ["flood"]:
             return trouble.flood(peak)
         case ["in", "a", "row"]:
-            late = _late_seconds(result["timeline"])
+            timeline = result["timeline"]
+            late = late_seconds(timeline["arrivals"], timeline["timely"], timeline["tick_ms"] / 1000)
             return [Verdict(late <= _MOST_LATE_S, f"at most {_MOST_LATE_S} late seconds: {late:.3f}")]
         case ["calm"]:
             return trouble.near_calm("with no fault", "p99", "p999")

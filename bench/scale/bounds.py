@@ -22,6 +22,11 @@ _FLOOD_GOODPUT = 0.8
 _CALM_AFTER_S = 5
 
 
+def late_seconds(arrivals: Iterable[int], timely: Iterable[int], tick_s: float) -> float:
+    """From the counts of each tick. A step that isn't timely adds one over the rate that was offered then."""
+    return tick_s * sum(1 - kept / offered for offered, kept in zip(arrivals, timely, strict=True) if offered)
+
+
 @dataclass(frozen=True)
 class Verdict:
     kept: bool
