@@ -166,13 +166,13 @@ TEST_F(IntakeTest, ALineIsBounded) {
 }
 
 // The share of a second that it gives to work which never ends.
-double share_beside(Background::Users users, size_t growth_bytes = 0) {
+double share_beside(Background::Users users, size_t growth_bytes = 0, bool is_moving = false) {
   Background background;
   Duration spent_before{};
   for (Time now; now < Time(6s); now += 1ms) {
     if (now == Time(5s)) spent_before = background.spent();
     background.earn_by_growth(growth_bytes / 1000);
-    background.begin_turn(now, users);
+    background.begin_turn(now, users, is_moving);
     if (background.may_work()) background.spend(3ms);
   }
   return std::chrono::duration<double>(background.spent() - spent_before) / 1s;
@@ -182,6 +182,7 @@ TEST(Background, YieldsOnlyToUsersThatWaitAndNeverAltogether) {
   EXPECT_GT(share_beside(Background::Users::kAbsent), 1);
   EXPECT_GT(share_beside(Background::Users::kServed), 1);
   EXPECT_NEAR(share_beside(Background::Users::kWaiting), 0.1, 0.01);
+  EXPECT_NEAR(share_beside(Background::Users::kWaiting, 0, true), 0.25, 0.01);
 }
 
 TEST(Background, LetsACopyGainOnItsLog) {

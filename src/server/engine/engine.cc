@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "common/actor/extra_work.h"
 #include "common/actor/log_clock.h"
 #include "common/wire/workflow.h"
 #include "server/engine/appends.h"
@@ -16,6 +17,7 @@
 #include "server/engine/validate.h"
 #include "server/engine/watermarks.h"
 #include "server/ordering/note_tags.h"
+#include "server/ordering/replica_watch.h"
 #include "server/routing/forward.h"
 
 namespace metalog::engine {
@@ -37,7 +39,7 @@ Upstream::IsNear in_domain_of(const Member& engine) {
 
 // A quarter of the memory goes to blocking reads, and a quarter to other requests. The rest is for hints,
 // large pages and what scans read ahead.
-class Engine final : public Actor, public LogClock, Feed::Listener {
+class Engine final : public Actor, public LogClock, public ExtraWork, Feed::Listener {
  public:
   Engine(Env& env, const EngineOptions& options)
       : env_(env),
@@ -139,6 +141,7 @@ class Engine final : public Actor, public LogClock, Feed::Listener {
     return appends_.active() == 0 && meters_.hand_over();
   }
 
+  bool has_extra_work() const override { return replica_watch_.is_unsettled(env_.now); }
   ClusterVersion cluster_version() const override { return feed_.state().version(); }
   uint64_t log_time_ms() const override { return feed_.state().time_ms(); }
 
@@ -225,6 +228,7 @@ class Engine final : public Actor, public LogClock, Feed::Listener {
   void on_new_upstream() override { commands_.resend(); }
 
   void follow_settings() {
+    replica_watch_.follow(feed_.state(), env_.now);
     clients_.follow_quotas(meters_);
     on_settings_(feed_.state().version(), feed_.state().object_terms());
   }
@@ -425,6 +429,7 @@ class Engine final : public Actor, public LogClock, Feed::Listener {
 
   Env& env_;
   Feed feed_;
+  ReplicaWatch replica_watch_;
   Meters meters_{env_, feed_};
   Clients clients_;
   Router router_;

@@ -1,8 +1,9 @@
-// Longer pauses for a loop that waits for its core in a flood. journal/a-full-host.md has the measurements.
+// Longer pauses for a loop that waits for its core in a flood, or while the cluster has extra work.
+// journal/a-full-host.md has the measurements.
 //
 // A turn has a cost of its own, so a loop uses whatever time it gets on more and smaller turns. On a full
 // host it takes that time from the other loops and from the functions. If it sleeps instead, all of them get
-// by. Without a flood that would only slow down callers who wait for their answers.
+// by. At other times that would only slow down callers who wait for their answers.
 #pragma once
 
 #include <algorithm>

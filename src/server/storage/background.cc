@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPeriod = 20ms;
 constexpr Duration kTolerableWaitInAPeriod = kPeriod / 10;
 constexpr double kLeastShare = 0.1;
+// Passes alone can use up the tenth, and a move would then take many minutes.
+constexpr double kLeastShareInAMove = 0.25;
 // Work that begins beside users finds its rate from below.
 constexpr double kFirstShare = 0.2;
 // The charges include other threads' work.
@@ -25,18 +27,18 @@ Duration times(Duration duration, double factor) { return std::chrono::ceil<Dura
 
 }  // namespace
 
-void Background::begin_turn(Time now, Users users) {
+void Background::begin_turn(Time now, Users users, bool is_moving) {
   const Duration passed = now - std::exchange(now_, now);
   earn(times(std::min<Duration>(passed, 1s), share_));
   had_users_ |= users != Users::kAbsent;
   if (users == Users::kWaiting) users_waited_ += passed;
-  if (now >= period_ends_) end_period();
+  if (now >= period_ends_) end_period(is_moving);
   may_work_ = credit_ >= 0s;
 }
 
-void Background::end_period() {
+void Background::end_period(bool is_moving) {
   if (users_waited_ > kTolerableWaitInAPeriod) {
-    share_ = std::max(std::min(share_, 1.0) * kKeptAfterAWait, kLeastShare);
+    share_ = std::max(std::min(share_, 1.0) * kKeptAfterAWait, is_moving ? kLeastShareInAMove : kLeastShare);
   } else {
     share_ = std::min(had_users_ ? share_ + kGrowth : 2 * share_, kMostShare);
   }

@@ -10,7 +10,8 @@ class Background {
  public:
   enum class Users { kAbsent, kServed, kWaiting };
 
-  void begin_turn(Time now, Users users);
+  // `is_moving`: some replica of the cluster is being copied to a new place, and the floor is higher.
+  void begin_turn(Time now, Users users, bool is_moving);
   // It holds for a whole turn, so that the first to ask can't starve the others.
   bool may_work() const { return may_work_; }
   Time ready_at() const;
@@ -24,7 +25,7 @@ class Background {
 
  private:
   void earn(Duration time);
-  void end_period();
+  void end_period(bool is_moving);
 
   double share_ = 1;
   Duration credit_{};

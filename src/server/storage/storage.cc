@@ -2,8 +2,10 @@
 
 #include <cerrno>
 
+#include "common/actor/extra_work.h"
 #include "common/actor/folder_owner.h"
 #include "server/ordering/carrier.h"
+#include "server/ordering/replica_watch.h"
 #include "server/routing/gateways.h"
 #include "server/storage/checkpointer.h"
 #include "server/storage/congestion.h"
@@ -58,7 +60,7 @@ AtStake at_stake_in(const FolderOwner& owner, const Anchor& anchor) {
   return owner.labelled() && anchor.known() ? AtStake::kPlaced : AtStake::kAll;
 }
 
-class Storage final : public Actor, private Feed::Listener {
+class Storage final : public Actor, public ExtraWork, private Feed::Listener {
  public:
   Storage(Env& env, const StorageOptions& options, FolderOwner owner, Anchor anchor, uint64_t purged,
           wire::Carried carried, std::unique_ptr<Log> log, std::unique_ptr<Index> index)
@@ -190,6 +192,8 @@ class Storage final : public Actor, private Feed::Listener {
   }
 
   Tenure tenure(Address loop) const override { return feed_.state().tenure(loop); }
+
+  bool has_extra_work() const override { return replica_watch_.is_unsettled(env_.now); }
 
   void describe(Health& health) const override {
     uint64_t primaries = 0;
@@ -411,6 +415,7 @@ class Storage final : public Actor, private Feed::Listener {
   // anything that an earlier boot saw, so it can judge what the disk holds.
   void follow_metalog() {
     const State& state = feed_.state();
+    replica_watch_.follow(state, env_.now);
     const BootId named = state.boot_of(env_.self);
     if (const auto objection = anchor_.objection(state, named == env_.boot, witness_.synced()))
       return env_.halt(*objection);
@@ -596,7 +601,8 @@ class Storage final : public Actor, private Feed::Listener {
       std::visit([&](const auto& request) { on_request(from, request); }, deferred);
     });
     context_.wake_at(lines_due);
-    context_.background.begin_turn(env_.now, users(lines_due != kNever || context_.disk_line.size() > 0));
+    context_.background.begin_turn(env_.now, users(lines_due != kNever || context_.disk_line.size() > 0),
+                                   replica_watch_.has_newcomers());
     if (report_at_ <= env_.now) scheduler_.wake_all();
     context_.pull_window.poll(log_->durable_position(), env_.now);
     scheduler_.begin_turn();
@@ -712,6 +718,7 @@ class Storage final : public Actor, private Feed::Listener {
   const std::unique_ptr<Log> log_;
   const std::unique_ptr<Index> index_;
   Feed feed_;
+  ReplicaWatch replica_watch_;
   PageMemory page_memory_;
   HeldDisk held_disk_;
   PageStore page_store_;
