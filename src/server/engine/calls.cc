@@ -1,5 +1,7 @@
 #include "server/engine/calls.h"
 
+#include "common/base/take_out.h"
+
 namespace metalog::engine {
 
 void Calls::start(Caller caller, wire::Call call) {
@@ -52,11 +54,8 @@ void Calls::abandon(uint64_t number, const std::optional<Refusal>& refusal) {
 }
 
 std::optional<Calls::Pending> Calls::take(uint64_t number) {
-  const auto found = pending_.find(number);
-  if (found == pending_.end()) return std::nullopt;
-  std::optional<Pending> call = std::move(found->second);
-  pending_.erase(found);
-  by_client_.erase({call->caller.client, call->caller.request, number});
+  std::optional<Pending> call = take_out(pending_, number);
+  if (call) by_client_.erase({call->caller.client, call->caller.request, number});
   return call;
 }
 

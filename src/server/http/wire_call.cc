@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "common/base/joined.h"
+#include "common/base/take_out.h"
 #include "common/security/token.h"
 #include "common/wire/client.h"
 #include "server/http/query.h"
@@ -82,7 +83,7 @@ std::function<void()> WireCalls::pass(const PassedCall& passed) {
 // Another loop may have yet to announce the inbox that has the call.
 void WireCalls::withdraw(uint64_t number) {
   if (number > served_) serve_inbox();
-  take(number);
+  take_out(pending_, number);
 }
 
 void WireCalls::serve_inbox() {
@@ -95,7 +96,7 @@ void WireCalls::serve_inbox() {
     PassedCall passed{
         {}, rest.substr(sizeof envelope, envelope.token_bytes), envelope.arrived_after, envelope.asker};
     rest.remove_prefix(sizeof envelope + envelope.token_bytes);
-    CHECK(metalog::take(rest, passed.call));
+    CHECK(take(rest, passed.call));
     serve(++served_, passed);
   }
   serving_.capacity() > kMiB ? void(serving_ = Buffer()) : serving_.clear();
@@ -113,16 +114,8 @@ void WireCalls::serve(uint64_t number, const PassedCall& passed) {
 }
 
 void WireCalls::answer(uint64_t number, const Response& response) {
-  if (const std::optional<Pending> call = take(number))
+  if (const std::optional<Pending> call = take_out(pending_, number))
     append_answer(outbox_for(call->asker), call->request, response, call->may_have_effect);
-}
-
-std::optional<WireCalls::Pending> WireCalls::take(uint64_t number) {
-  const auto found = pending_.find(number);
-  if (found == pending_.end()) return std::nullopt;
-  std::optional<Pending> call = std::move(found->second);
-  pending_.erase(found);
-  return call;
 }
 
 Buffer& WireCalls::outbox_for(Asker asker) {

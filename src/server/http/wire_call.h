@@ -33,8 +33,6 @@ class WireCalls {
   void serve_inbox();
   void serve(uint64_t number, const PassedCall& passed);
   void answer(uint64_t number, const Response& response);
-  // The caller lets go of it, since that may run any code.
-  std::optional<Pending> take(uint64_t number);
   Buffer& outbox_for(Asker asker);
 
   boost::asio::io_context& context_;
