@@ -100,6 +100,31 @@ TEST_F(Gateway, AWorkflowThatLosesEveryRaceForAFullPlatformBacksOffWithNoLeap) {
   EXPECT_TRUE(await_end("ship/unlucky", 5s));
 }
 
+// Its own dispatcher has no other retry whose success could show that the platform is only full.
+TEST_F(Gateway, AWorkflowThatLosesItsRacesToAnotherDispatchersRetriesHasNotFailed) {
+  std::array<std::vector<std::string>, 2> ids;  // By their dispatcher.
+  for (size_t i = 0; i < 20; ++i) {
+    const double before = dispatchers[0].metric("dispatcher_calls_total");
+    start(text("ship/", i), {.signals = 1000});
+    ASSERT_TRUE(await_waiting(i + 1));
+    ids.at(dispatchers[0].metric("dispatcher_calls_total") > before ? 0 : 1).push_back(text("ship/", i));
+  }
+  ASSERT_THAT(ids, testing::Each(testing::Not(IsEmpty())));
+  const std::string& unlucky = ids[0][0];
+  fate = [&](const std::string& id) {
+    return id == unlucky || calls[id].size() % 4 == 0 ? Fate::kMeetsAnError : Fate::kRuns;
+  };
+  const auto keep_busy = [&](Duration length) {
+    for (const Time end = now() + length; now() < end; cluster.run_for(100ms)) signal(ids[1][0]);
+  };
+  keep_busy(2s);
+  signal(unlucky);
+  keep_busy(8s);
+  EXPECT_THAT(failures_of(unlucky), IsEmpty());
+  keep_busy(12s);
+  EXPECT_THAT(failures_of(unlucky), testing::Not(IsEmpty()));
+}
+
 TEST_F(Gateway, ADeadInstanceBehindABalancerSlowsTheOthersLittle) {
   Random random(1);
   fate = [&](const std::string& /*id*/) { return random.below(3) == 0 ? Fate::kMeetsAnError : Fate::kRuns; };

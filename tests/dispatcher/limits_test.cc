@@ -155,7 +155,7 @@ TEST_F(ManyKeys, BeatsHaveOnlyChangedBidsAndANewcomerGetsAll) {
 }
 
 TEST_F(ManyKeys, TheBidsAreBounded) {
-  options.most_bids = 53;  // The function has three.
+  options.most_bids = 54;  // The function has four.
   take_all_places();
   EXPECT_EQ(ended.size(), 100);
 }

@@ -4,6 +4,7 @@
 #include "dispatcher/rig.h"
 #include "server/workflows/history/notes.h"
 #include "server/workflows/history/requests.h"
+#include "support/seeds.h"
 
 namespace metalog::sim {
 
@@ -11,7 +12,7 @@ namespace metalog::sim {
 class Undispatched : public testing::Test, protected Rig {
  protected:
   explicit Undispatched(size_t count = 2, const SoftwareRelease& release = this_release())
-      : Rig({.shards = 4, .release = release}, count) {}
+      : Rig({.seed = story_seed(ClusterOptions().seed), .shards = 4, .release = release}, count) {}
   void TearDown() override { EXPECT_EQ(cluster.verdict(), ""); }
 
   void start_many(const std::string& stem, size_t count, const Plan& plan = {}) {

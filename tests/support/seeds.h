@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <sstream>
+#include <string>
 
 namespace metalog {
 
@@ -21,6 +22,12 @@ inline Seeds chosen_seeds(Seeds usual) {
   char comma = 0;
   std::istringstream(chosen) >> seeds.first >> comma >> seeds.count;
   return seeds;
+}
+
+// METALOG_STORY_SEED is added to each story's own.
+inline uint64_t story_seed(uint64_t own) {
+  const char* offset = std::getenv("METALOG_STORY_SEED");  // NOLINT(concurrency-mt-unsafe)
+  return offset == nullptr ? own : own + std::stoull(offset);
 }
 
 }  // namespace metalog

@@ -1,11 +1,12 @@
 #include "sim/stories/story.h"
 
+#include "support/seeds.h"
+
 namespace metalog::sim {
 namespace {
 
-// METALOG_STORY_SEED is added to each story's own.
 ClusterOptions with_other_seed(ClusterOptions options) {
-  if (const char* offset = std::getenv("METALOG_STORY_SEED")) options.seed += std::stoull(offset);
+  options.seed = story_seed(options.seed);
   return options;
 }
 

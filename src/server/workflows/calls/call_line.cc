@@ -12,6 +12,7 @@ constexpr Duration kCrashMemory = 1h;
 constexpr Bytes kPlaces = "calls/";
 constexpr Bytes kSuspectsPlace = "alone/";
 constexpr Bytes kLingerersMark = "lingering/";
+constexpr Bytes kFullMark = "full/";
 
 }  // namespace
 
@@ -22,10 +23,12 @@ CallLine::CallLine(const Function& function, const std::string& own_name, Pools&
       suspects_place_(pools.try_emplace(text(kSuspectsPlace, function.name()), own_name, 1).first->second),
       lingerers_mark_(
           pools.try_emplace(text(kLingerersMark, function.name()), own_name, 1, Pool::Idle::kFreed)
-              .first->second) {}
+              .first->second),
+      full_mark_(pools.try_emplace(text(kFullMark, function.name()), own_name, 1, Pool::Idle::kFreed)
+                     .first->second) {}
 
 void CallLine::remove_pools(const std::string& name, Pools& pools) {
-  for (const Bytes kind : {kPlaces, kSuspectsPlace, kLingerersMark}) pools.erase(text(kind, name));
+  for (const Bytes kind : {kPlaces, kSuspectsPlace, kLingerersMark, kFullMark}) pools.erase(text(kind, name));
 }
 
 void CallLine::set_concurrency(size_t concurrency) {
@@ -102,6 +105,8 @@ std::optional<CallLine::Queued> CallLine::take(Time now) {
 void CallLine::report_demand(Time now) {
   const uint32_t taken = std::min(busy(Queue::kSuspects) + busy(Queue::kSpareSuspects) - lingering_, 1U);
   lingerers_mark_.set_demand(std::min(lingering_, 1U), lingering_, now);
+  const uint32_t is_full = throttle.has_proved_full(now) ? 1 : 0;
+  full_mark_.set_demand(is_full, is_full, now);
   suspects_place_.set_demand(taken, taken + queued(Queue::kSuspects) + queued(Queue::kSpareSuspects), now);
   if (busy(Queue::kSpareSuspects) + queued(Queue::kSpareSuspects) > 0) group_at_ = now;
   if (now > group_at_ + kGroupMemory) group_size_ = 1;

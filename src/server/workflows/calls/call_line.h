@@ -34,6 +34,8 @@ class CallLine {
   size_t backlog() const;
   // Its places that are occupied.
   uint32_t busy() const;
+  // Another dispatcher meets errors too, and its retries get through.
+  bool is_full_elsewhere() const { return full_mark_.unwanted_by_others() == 0; }
 
   // The queues take turns. Nothing if there is no room for any that has a workflow.
   std::optional<Queued> take(Time now);
@@ -63,6 +65,7 @@ class CallLine {
   Pool& places_;
   Pool& suspects_place_;
   Pool& lingerers_mark_;  // Its bids only tell the others, in the heartbeat that gives that place up.
+  Pool& full_mark_;       // So do these.
   uint32_t lingering_ = 0;
   Time linger_from_{};
   std::array<FairQueue<Queued>, kQueues> queues_;

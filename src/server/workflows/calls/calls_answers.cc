@@ -199,7 +199,8 @@ bool Calls::excuses(Route& route, const Open& open, const Answer& answer, Workfl
   if (answer.kind != Answer::Kind::kRefused) {
     throttle.on_other_answer();
     if (answer.has_come_over_http()) throttle.on_served_call(context_.now(), route.open.size() + 1);
-    if (answer.has_come_over_http() && open.queue == Queue::kRetries) throttle.on_served_retry();
+    if (answer.has_come_over_http() && open.queue == Queue::kRetries)
+      throttle.on_served_retry(context_.now());
     if (workflow != nullptr) workflow->refusals = 0;
     // One that has kept its places has been repeated already.
     const bool was_repeated = answer.is_busy && !open.runner && open.call.function == route.function;
@@ -228,6 +229,7 @@ bool Calls::takes_for_overload(Route& route, const Open& open, const Workflow* w
   if (workflow == nullptr || workflow->phase == Phase::kRetrying || workflow->failures >= kMostQuietFailures)
     return false;
   Throttle& throttle = route.line.throttle;
+  if (route.line.is_full_elsewhere()) throttle.on_others_proof();
   throttle.on_error(context_.now());
   if (!throttle.may_be_full(context_.now())) {
     throttle.on_other_answer();

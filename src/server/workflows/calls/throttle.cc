@@ -15,6 +15,7 @@ constexpr Duration kLongestEarlyPause = 125ms;
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kLongestPause = 1s;
 constexpr Duration kCapacityMemory = 10s;
+constexpr Duration kProofMemory = 2 * kPatience;
 
 }  // namespace
 
@@ -65,6 +66,11 @@ void Throttle::on_served_call(Time now, size_t open) {
 void Throttle::on_error(Time now) {
   errors_since_ = now < error_at_ + kCapacityMemory ? std::min(errors_since_, now) : now;
   error_at_ = now;
+}
+
+void Throttle::on_served_retry(Time now) {
+  errors_since_ = kNever;
+  if (now < error_at_ + kProofMemory) proved_full_until_ = now + kProofMemory;
 }
 
 bool Throttle::may_be_full(Time now) const { return errors_since_ > now - kPatience; }

@@ -31,8 +31,11 @@ class Throttle {
   // A platform that is only full serves the same workflows a little later. So if such errors have lasted for
   // a while and no retry has been served, they have another cause, which fewer calls won't mend.
   void on_error(Time now);
-  void on_served_retry() { errors_since_ = kNever; }
+  void on_served_retry(Time now);
   bool may_be_full(Time now) const;
+  // One dispatcher may lose every race for a gap, so another's served retries count too.
+  bool has_proved_full(Time now) const { return now < proved_full_until_; }
+  void on_others_proof() { errors_since_ = shut_out_since_ = kNever; }
   void pause_until(Time until) { paused_until_ = std::max(paused_until_, until); }
   void end_pause() { paused_until_ = {}; }
 
@@ -50,6 +53,7 @@ class Throttle {
   Time served_at_{};
   Time errors_since_ = kNever;
   Time error_at_{};
+  Time proved_full_until_{};
   Time paused_until_{};
 };
 
