@@ -811,3 +811,10 @@ The model that changed these two wrote none of the product. Their verdicts and l
 | case | change | why |
 | --- | --- | --- |
 | `old-held-file-is-never-mended`, `old-held-file-gives-another-tags-records` | They watch the held file itself, and not all files with such a name. | A pass now has a scratch file that is named like one, so they stopped before their question. |
+
+## With loans that the log ends
+| test | change | verdict |
+| --- | --- | --- |
+| `RandomLoans` | A tenth of the calls begin up to 22 s late, and the simulated function reads its claim back as the SDKs do. | Stricter, with the same rule. |
+| Three stories of `Loans` in `test_workflow_limits.py` | They tested the wall clocks' rule, which is gone. Six stories of late calls and claims replace them. | Stricter: in five of them the handler's clock shows nothing. |
+| `ManyKeys.TheBidsAreBounded` | It allows 54 bids in place of 53, since a function now has a fourth pool. | As strict: limits still get 50. |

@@ -21,17 +21,35 @@ A call that comes with a place borrows another only while at most half of the li
 
 ## The rules
 - A report names the limits that its run's steps wanted. For ten seconds, that function's calls then get one place of each, if it can be spared. A handler that names none gets none.
-- A run uses the place for one step after another, for five seconds from the lending. Parallel steps give it up and ask, since it would make them take turns.
+- A run uses the place for one step after another, for five seconds of the log's time from the lending. Parallel steps give it up and ask, since it would make them take turns.
 - A loan comes back only with a report that says `repaid`. Otherwise it stays taken for the timeout and those five seconds.
 - Before it lends, a dispatcher states in a held tag how many places it may lend. The others leave so many alone once it is gone.
 - Under a rate, loans take their starts from a stock of half a batch, and a report gives the unused ones back. So a rate below 20 a second lends nothing. Its further calls cost little.
 - Nothing says which key a run will need, so `customer/KEY` still suspends.
 
+## The log ends a loan
+At first a run went by its own wall clock, and [a late call could pass a limit](bugs/dispatcher.md#lagging-function-uses-a-dead-engines-loans).
+
+| option | verdict |
+| --- | --- |
+| The append of a claim has a deadline. | A record gets its time from its cut, after the primary has accepted it. |
+| An append's answer has the record's time. | It would save the read, but needs a new message in the engine and in both SDKs. |
+| The dispatcher lists its borrowers in the log, and a successor revokes each. | Every call would wait for an append, and it is one more search. |
+| A run reads only its first claim, and then goes by its monotonic clock. | That clock may stop while a machine is suspended. |
+| **A run reads each claim under a loan, and calls the step only if its time is at most `lent_until`.** | Chosen. |
+
+Times never decrease along the log. So once a dispatcher has read a heartbeat that is past `lent_until`, no claim in time can follow. It frees an unrepaid loan only after one that is a timeout later still.
+Its own estimate of the log's time won't do, since a log whose clock is ahead leaves an outage out. A step under a loan thus counts for at least a timeout from its claim's time, as one with a given place does after a crash.
+The run's monotonic clock only saves it from claims that would be late.
+
+A late claim is closed as `uncalled`, and the run asks for a place. It uses up no attempt. Like a crash between a claim and its call, it does leave the step in doubt, so a later `TerminalError` or cancel runs its undo without a value.
+Whether an undo runs must be the same in every replay, and the SDKs of 0.5.0 count every claim.
+
 ## Where this meets other features
 | feature | what happens |
 | --- | --- |
 | a dead engine | The tag's entry counts until it expires, at most ten seconds more than a timeout after the crash. No gate gives a place until the tag has been read. |
-| a frozen function, or a gateway's queue | [The five seconds go by the wall clocks](bugs/dispatcher.md#frozen-function-uses-expired-loans), and a recorded failure ends them. |
+| a frozen function, or a gateway's queue | [The log's time of the claim decides](#the-log-ends-a-loan), and a recorded failure ends a loan too. |
 | a stopped engine | Its last entry has only the loans that are open. Their workflows aren't held up. |
 | a frozen engine | It lends only while the others can't have dropped it. They count its entry while it is away, and its bids once it is back. |
 | takeovers | A loan belongs to its call, and stays with its dispatcher when the partition moves. |
@@ -47,7 +65,11 @@ A call that comes with a place borrows another only while at most half of the li
 | a changed limit | Open loans go on for up to five seconds. |
 
 ## Figures
-These are medians of three runs of `bench/peers/workflows.py --only limited`, as [for the shortcut](shortcuts.md#where-the-time-goes), with a limit of 10,000 (measured).
+Five limited steps take one call and eleven appends, as five plain ones do, and five further reads of one record, which need no quorum.
+With those reads, three runs by turns on a very busy machine gave 1.27 to 1.36 times the function's CPU in TypeScript, and 1.10 to 1.42 under asyncio. So the target of 1.3 is at best just met, and no quiet machine has confirmed that.
+The runs of one process could share a read, since a later record's time bounds all earlier ones. That is untried.
+
+The following figures are from before those reads. They are medians of three runs of `bench/peers/workflows.py --only limited`, as [for the shortcut](shortcuts.md#where-the-time-goes), with a limit of 10,000 (measured).
 
 | the function's CPU for five steps, µs | no limit | a limit | ratio | the ratio with 0.5.0's SDK |
 | --- | --- | --- | --- | --- |

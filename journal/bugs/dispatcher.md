@@ -953,9 +953,41 @@ If two beats in a row were slow, that time grows with them, or a slow log would 
 
 **Cause:** A loan's five seconds counted from the call's arrival. The dispatcher had written those loans off, and given their places to others. `RandomLoans` missed it, since its functions take their calls promptly.
 
-**Fix:** They count from the engine's wall clock at the lending. A process learns from its earlier calls how far its own clock lags. A failure that is recorded after the lending ends a loan too, whatever the clocks say.
+**Fix:** A failure that is recorded after the lending ends a loan. The five seconds first went by the wall clocks, which left [the next bug](#lagging-function-uses-a-dead-engines-loans).
 
-**What is left:** A limit can still be passed if a call is over five seconds late, no failure is recorded, as after an engine's crash, and the process is new and has a clock that lags by as much.
-No answer to a read or an append has the log's time. A claim's record has it, but a claim that then isn't called would use up an attempt.
+**Test:** The case of this name.
 
-**Test:** The case of this name, and three stories of `Loans` in tests/sdk/test_workflow_limits.py.
+## lagging-function-uses-a-dead-engines-loans
+
+**Twenty-one steps ran under a limit of 16, when late calls met a function whose clock lagged, after their engine's crash**
+
+**Cause:** No failure was recorded, so only the function's wall clock could tell that the loans had expired. A claim that was held up on its way wasn't checked at all.
+
+**Fix:** [The log decides](../loans.md#the-log-ends-a-loan), by the time that it gives each claim.
+
+**Test:** The case of this name, the stories of late calls and claims in tests/sdk/test_workflow_limits.py, and `Loans.StayTakenUntilTheLogsOwnTimeHasPassedThem`.
+
+## admitted-call-takes-two-places
+
+**Only seven slow steps began under a limit of eight**
+
+**Cause:** A call that came with a place borrowed another, though its workflow had no second limited step.
+
+**Fix:** Such a call borrows only if its function's runs have lately wanted more steps than it has places. Never lending to it would make a long row of limited steps suspend for each, once its first loan had run out.
+
+**Test:** `Loans.AreNotMadeToCallsWhosePlacesCoverTheirSteps`.
+
+## shut-out-dispatcher-fails-healthy-workflows
+
+**A full platform that says 500 gave up to 731 of 1,000 healthy workflows a failure**
+
+**Found by:** `Gateway.APlatformThatThrottlesWithAnyErrorFailsNoWorkflow`, with other seeds.
+
+**Cause:** Each dispatcher took the platform for full only while its own retries got through. One that lost every gap to another for 1.5 s stopped slowing down, and recorded its whole backlog. One with a single workflow left had no other retry to go by.
+
+**Fix:** A dispatcher that meets errors and has retries served says so by a bid in its heartbeats, and the others count that as a served retry of their own.
+Sparing the first 32 errors while another dispatcher wants places was tried first. It cured only the single workflow, and 2 of 200 seeds still failed. With the bid, none of 300 does (simulated).
+
+**Cost:** While one dispatcher's retries get through, a workflow that always meets an error at another is shown only after twelve calls, as it would be at the first.
+
+**Test:** `Gateway.AWorkflowThatLosesItsRacesToAnotherDispatchersRetriesHasNotFailed`.

@@ -5,6 +5,7 @@ namespace metalog::sim {
 namespace {
 
 using testing::IsEmpty;
+using testing::StartsWith;
 
 class Loans : public Undispatched {
  protected:
@@ -72,6 +73,19 @@ TEST_F(Loans, AreNotMadeForKeysOrToHandlersThatNameNoLimit) {
   EXPECT_EQ(total("dispatcher_loans_total"), loans);
 }
 
+TEST_F(Loans, AreNotMadeToCallsWhosePlacesCoverTheirSteps) {
+  begin({"ship/", "dhl", 16});
+  size_t admitted = 0;
+  before_call = [&](const dispatcher::Call& call) {
+    admitted += call.places;
+    EXPECT_TRUE(call.places == 0 || call.loans.empty());
+  };
+  // Their first calls come too late for their loans.
+  start_many("ship/late", 2, {.work = 6s, .limit = "dhl", .step = 1ms});
+  ASSERT_TRUE(await_ends(42, 20s));
+  EXPECT_EQ(admitted, 2);
+}
+
 TEST_F(Loans, GiveWayToAFlood) {
   begin({"ship/", "dhl", 16});
   EXPECT_EQ(flood("ship/", 5s), 16);
@@ -108,6 +122,37 @@ TEST_F(Loans, CountForAWholeTimeoutAfterTheirLastStepHasBegun) {
   ASSERT_EQ(lend_long({.work = 4s, .limit = "dhl", .step = 19s}), 2);
   cluster.run_for(14s);
   EXPECT_EQ(flood("ship/", 6s), 16);
+}
+
+// The calls arrive during the flood, long after their dispatchers' entries have expired.
+TEST_F(Loans, OfLostDispatchersAreOfNoUseToLateCalls) {
+  begin({"ship/", "dhl", 16});
+  start_many("ship/long", 2, {.work = 45s, .limit = "dhl", .step = 5s});
+  cluster.run_for(100ms);
+  for (DispatcherProcess& process : dispatchers) process.crash();
+  fate = [](const std::string& id) { return id.starts_with("ship/long") ? Fate::kHangs : Fate::kRuns; };
+  boot_all();
+  cluster.run_for(42s);
+  EXPECT_EQ(flood("ship/", 6s), 16);
+  EXPECT_THAT(history("ship/long0"),
+              testing::Contains(testing::Field(&client::Record::id, StartsWith("called/"))));
+}
+
+// A log whose clock is ahead of the wall clocks leaves an outage out, so these claims are still in time.
+TEST_F(Loans, StayTakenUntilTheLogsOwnTimeHasPassedThem) {
+  const auto sequencers = cluster.nodes(Role::kSequencer);
+  for (Node* sequencer : sequencers) sequencer->host().jump_wall_clock(1h);
+  begin({"ship/", "dhl", 16});
+  for (Node* sequencer : sequencers) sequencer->host().jump_wall_clock(-1h);
+  const size_t earlier = began.size();
+  start_many("ship/long", 2, {.work = 33s, .limit = "dhl", .step = 15s});
+  cluster.run_for(100ms);
+  for (Node* sequencer : sequencers) sequencer->crash();
+  cluster.run_for(30s);
+  for (Node* sequencer : sequencers) sequencer->boot();
+  cluster.run_for(3500ms);
+  ASSERT_EQ(began.size() - earlier, 2);
+  EXPECT_EQ(flood("ship/", 10s), 16);
 }
 
 TEST_F(Loans, SaveTheSuspensionUnderARateAndKeepToIt) {

@@ -55,6 +55,7 @@ class LimitedRun {
   void begin_workflow() {
     Plan plan{
         .work = any_scale(random_, 100us, 2s), .limit = "dhl", .step = random_.between(kTick, kLongestStep)};
+    if (rig_.borrows && random_.chance(0.1)) plan.work = random_.between(2s, kTimeout - kLongestStep - 1s);
     plan.drops = trouble_ == Trouble::kAll && random_.chance(0.3);
     if (plan.drops && random_.chance(0.5)) plan.sleep = any_scale(random_, 1ms, 2s);
     rig_.start(text("ship/", begun_++), plan);

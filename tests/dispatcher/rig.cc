@@ -31,8 +31,11 @@ struct LimitedStep {
     if (record.id.starts_with(dispatcher::kRevokedPrefix))
       is_revoked |= record.seq > call.admitted && call.time_ms < content["before"].count();
     const bool is_claim = record.id.starts_with(dispatcher::kClaimPrefix);
-    is_claimed |=
-        is_claim && (content["place"].count() == call.number || content["loan"].count() == call.number);
+    const bool is_lent = is_claim && content["loan"].count() == call.number;
+    const bool is_late = is_lent && record.time_ms > call.lent_until_ms();
+    if (is_late) late_claim = record.id.substr(dispatcher::kClaimPrefix.size());
+    if (record.id == text(dispatcher::kClaimEndPrefix, late_claim)) late_claim.clear();
+    is_claimed |= (is_lent && !is_late) || (is_claim && content["place"].count() == call.number);
     has_loan &=
         !is_claim && !(record.id.starts_with(dispatcher::kSuspendPrefix) && record.seq > call.lent_at);
   }
@@ -42,6 +45,7 @@ struct LimitedStep {
   bool has_place = false;
   bool is_revoked = false;
   bool is_claimed = false;
+  std::string late_claim;  // Under its loan, and still open.
 };
 
 // What a run appends next.
@@ -61,6 +65,8 @@ Step next_step(const client::Page& history, const Plan& plan, const dispatcher::
   }
   const std::string suspend = text(dispatcher::kSuspendPrefix, last.seq);
   if (signals < plan.signals) return {suspend, text(R"({"events":["go"],"call":)", call.number, '}')};
+  if (step.is_pending && !step.late_claim.empty())
+    return {text(dispatcher::kClaimEndPrefix, step.late_claim), R"({"error":"late","uncalled":true})"};
   if (step.is_pending && step.is_claimed) return {plan.drops ? "dropped" : "step/limited"};
   if (step.is_pending && step.has_place && plan.step == 0s) return {"step/limited"};
   if (step.is_pending && step.has_place && !step.is_revoked) {
@@ -362,12 +368,27 @@ void Rig::run(const std::string& id, const dispatcher::Call& call,
                       .hold = ends ? client::Hold::kEndWorkflow : client::Hold::kUnchanged},
                      [=, this](const Reply<client::Appended>& reply) {
                        if (reply && wire::is_note(step.id)) return answer({Kind::kDone});
+                       if (reply && step.is_lent) return borrow(id, call, reply->seq, answer);
                        if (reply && step.id.starts_with(dispatcher::kClaimPrefix))
-                         return call_step(id, call, step.is_lent, answer);
+                         return call_step(id, call, false, answer);
                        if (reply || reply.error().code == client::ErrorCode::kConflict)
                          return run(id, call, answer);
                        fail(reply.error());
                      });
+  });
+}
+
+void Rig::borrow(const std::string& id, const dispatcher::Call& call, uint64_t claim,
+                 const std::function<void(dispatcher::Answer)>& answer) {
+  log().read({.tag = id, .after = claim - 1, .limit = 1}, [=, this](const Reply<client::Page>& page) {
+    if (!page) return answer({.error = page.error().message});
+    const auto is_in_time = [&](const client::Record& it) {
+      return it.seq == claim && it.time_ms <= call.lent_until_ms();
+    };
+    for (const client::Record& record : *page) {
+      if (is_in_time(record)) return call_step(id, call, true, answer);
+    }
+    run(id, call, answer);
   });
 }
 

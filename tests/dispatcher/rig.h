@@ -170,6 +170,8 @@ class Rig {
   void insist(const std::function<void(std::function<void(bool)>)>& attempt);
   void run(const std::string& id, const dispatcher::Call& call,
            const std::function<void(dispatcher::Answer)>& answer);
+  void borrow(const std::string& id, const dispatcher::Call& call, uint64_t claim,
+              const std::function<void(dispatcher::Answer)>& answer);
   void call_step(const std::string& id, const dispatcher::Call& call, bool is_lent,
                  const std::function<void(dispatcher::Answer)>& answer);
 

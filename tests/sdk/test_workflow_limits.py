@@ -177,8 +177,9 @@ class Loans(Stories):
     def lend(self, id, input=None, steps=9):
         workflow.start(self.client, id, input)
         loans = [{"limit": "dhl", "steps": steps}]
-        terms = {"loans": loans, "lent_at": self.client.latest(id).seq, "lent_ms": 600_000}
-        return {"call": 7, "report": True, "lent_time": int(time.time() * 1000), **terms}
+        last = self.client.latest(id)
+        terms = {"loans": loans, "lent_at": last.seq, "lent_until": last.time + 600_000}
+        return {"call": 7, "report": True, **terms}
 
     def assert_gives(self, answer, calls, is_repaid):
         self.assertEqual((answer["calls"], "repaid" in json.loads(answer["text"])), (calls, is_repaid))
@@ -197,24 +198,66 @@ class Loans(Stories):
             fields = self.lend(own) | {"admitted": self.client.latest(own).seq, "places": 1}
             self.assert_gives(self.call(own, name, fields=fields), calls, is_repaid=True)
 
+    def lend_late(self, id, input=None):
+        """The call seems fresh to its handler, and only the log knows that the loan has expired."""
+        fields, until = self.lend(id, input), self.client.latest(id).time
+        self.await_log_time(until)
+        return fields | {"time": until - 600_000, "lent_until": until}
+
+    def await_log_time(self, until):
+        def has_passed():
+            self.client.append("filler", "")
+            return self.client.latest("filler").time > until
+
+        eventually("the loan expires", has_passed)
+
+    def admit(self, id):
+        self.assertEqual(workflow.show(self.client, id).limit, "dhl")
+        return {"call": 8, "admitted": self.client.latest(id).seq, "places": 1}
+
     @story()
-    def test_no_step_begins_under_it_once_its_time_is_up(self, id):
-        self.assert_gives(
-            self.call(id, "three_labels", fields=self.lend(id) | {"lent_ms": 0}), [], is_repaid=True
+    def test_a_run_claims_nothing_under_it_shortly_before_its_end(self, id):
+        fields = self.lend(id)
+        fields["time"] = fields["lent_until"] - 900
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=True)
+        self.assertFalse([it for it in self.client.records(id) if it.id.startswith("call/")])
+
+    @story()
+    def test_a_late_call_calls_nothing_under_it_and_asks_for_a_place(self, id):
+        self.assert_gives(self.call(id, "three_labels", fields=self.lend_late(id)), [], is_repaid=True)
+        self.assertEqual(self.call(id, "three_labels", fields=self.admit(id))["calls"], ["first"])
+
+    @story()
+    def test_a_late_call_with_a_place_uses_only_that(self, id):
+        self.begin_with(id, "three_labels")
+        fields = self.lend_late(id) | self.admit(id)
+        self.assert_gives(self.call(id, "three_labels", fields=fields), ["first"], is_repaid=True)
+        self.assertEqual(
+            self.call(id, "three_labels", fields=self.admit(id) | {"call": 9})["calls"], ["second"]
         )
 
     @story()
-    def test_the_time_that_a_call_was_on_its_way_counts(self, id):
-        fields = self.lend(id)
-        fields["lent_time"] -= fields["lent_ms"]
-        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=True)
+    def test_a_late_claim_uses_up_no_attempt(self, id):
+        fields = self.lend_late(id, {"limit": "dhl", "attempts": 1})
+        self.assert_gives(self.call(id, "patient", fields=fields), [], is_repaid=True)
+        self.assertEqual(self.call(id, "patient", fields=self.admit(id))["calls"], ["book"])
+        self.assertEqual(workflow.show(self.client, id).state, "completed")
 
     @story()
-    def test_a_function_that_has_seen_its_clock_lag_allows_for_that(self, id):
-        early, late = self.lend(f"{id}/early"), self.lend(id) | {"lent_ms": 60_000}
-        early["lent_time"] += 120_000
-        self.call(f"{id}/early", "three_labels", fields=early)
-        self.assert_gives(self.call(id, "three_labels", fields=late), [], is_repaid=True)
+    def test_a_claim_that_is_held_up_past_its_end_calls_nothing(self, id):
+        fields = self.lend_late(id)
+        fields["lent_until"] += 500
+        answer, gate = self.stalled(id, "three_labels", "call/", fields=fields)
+        self.await_log_time(fields["lent_until"])
+        gate.open()
+        self.assert_gives(answer(), [], is_repaid=True)
+
+    @story()
+    def test_a_record_from_after_its_end_saves_the_claim(self, id):
+        fields = self.lend_late(id)
+        self.signal(id, "noise")
+        self.assert_gives(self.call(id, "three_labels", fields=fields), [], is_repaid=True)
+        self.assertFalse([it for it in self.client.records(id) if it.id.startswith("call/")])
 
     @story()
     def test_a_recorded_failure_ends_it(self, id):

@@ -298,10 +298,7 @@ Result<Destination> destination_of(const dispatcher::Function& function, Authori
 
 void write_loans(std::string& body, const dispatcher::Call& call) {
   body.append(R"(,"lent_at":)").append(std::to_string(call.lent_at));
-  body.append(R"(,"lent_time":)").append(std::to_string(call.lent_time_ms));
-  body.append(R"(,"lent_ms":)")
-      .append(std::to_string(dispatcher::kTimeToBorrow / 1ms))
-      .append(R"(,"loans":[)");
+  body.append(R"(,"lent_until":)").append(std::to_string(call.lent_until_ms())).append(R"(,"loans":[)");
   for (const auto& [limit, steps] : call.loans) {
     json::append_string(body += R"({"limit":)", limit);
     body.append(R"(,"steps":)").append(std::to_string(steps)).append("},");

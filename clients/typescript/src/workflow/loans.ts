@@ -6,8 +6,8 @@ export interface LimitUse {
   steps: number;
 }
 
-/** This clock is at least so far behind an engine's, since a call came before it was made. */
-let clockLagMs = 0;
+/** A late claim costs two appends for nothing, so a run makes none this close to the loans' end. */
+const MARGIN_MS = 1000;
 
 /** Those of one call. A proxy may make that twice, and the first copy to claim a step under them has them all. */
 export class Loans {
@@ -17,7 +17,7 @@ export class Loans {
   readonly #taken = new Set<string>();
   /** The `run` of each of its claims under them. */
   readonly #runs = new Set<unknown>();
-  #endsAt = 0;
+  readonly #endsAt: number;
   #running = 0;
   #hasClaimed = false;
   /** Another copy of the call may be using them. */
@@ -29,17 +29,12 @@ export class Loans {
     loans: LimitUse[],
     readonly call: unknown,
     private readonly lentAt: number,
-    private readonly lentTime: number,
-    private readonly lentMs: number,
+    /** No step is called under a claim with a later time. */
+    readonly until: number,
+    callTime: number,
   ) {
+    this.#endsAt = performance.now() + until - callTime - MARGIN_MS;
     for (const { limit, steps } of loans) this.#left.set(limit, steps);
-  }
-
-  /** Once the call is known to be genuine. The time that it has spent on its way counts against them. */
-  open(): void {
-    const [now, ageMs] = [performance.now(), Date.now() - this.lentTime];
-    clockLagMs = Math.max(clockLagMs, -ageMs);
-    this.#endsAt = now + this.lentMs - (ageMs + clockLagMs);
   }
 
   offers(limit: string): boolean {
@@ -74,6 +69,7 @@ export class Loans {
   note(entry: Entry): void {
     const { id, seq } = entry;
     if (seq <= this.lentAt) return;
+    this.areLost ||= entry.time > this.until;
     if (id.startsWith(SUSPEND_PREFIX) || id.startsWith(FAILURE_PREFIX)) this.areLost = true;
     else if (id === "input") this.noteGap(seq);
     else if (id.startsWith(CALL_PREFIX)) {

@@ -57,7 +57,16 @@ struct Options {
 // too.
 inline constexpr Duration kTimeToBorrow = 5s;
 
+// It has passed once both this process's clock and the log have reached it.
+struct Expiry {
+  Time at{};
+  uint64_t log_time_ms = 0;
+};
+
 struct Call {
+  // No step is called under a loan unless the log has given its claim this time at the latest.
+  uint64_t lent_until_ms() const { return time_ms + kTimeToBorrow / 1ms; }
+
   uint64_t number = 0;                       // Its run's suspension repeats it.
   std::shared_ptr<const Function> function;  // The same for as long as the function doesn't change.
   Bytes id;
@@ -73,7 +82,6 @@ struct Call {
   bool is_check = false;        // It only asks whether the function fits the history.
   std::vector<LimitUse> loans;  // Each is one place, under which so many steps may be called in turn.
   uint64_t lent_at = 0;         // A suspension after this number ends them.
-  uint64_t lent_time_ms = 0;    // By the wall clock. The call may be long on its way.
 };
 
 class Caller {
@@ -124,9 +132,15 @@ class Context : public World {
 
   // Workflows' timers go by the log's clock. That may leave an outage out,
   // so a new record replaces the estimate. An older one can only show that it is too low.
-  void set_log_time(uint64_t time_ms) { log_epoch_ = epoch_for(time_ms); }
+  void set_log_time(uint64_t time_ms) {
+    log_epoch_ = epoch_for(time_ms);
+    reached_ms_ = time_ms;
+  }
   void raise_log_time(uint64_t time_ms) { log_epoch_ = std::min(log_epoch_, epoch_for(time_ms)); }
   uint64_t log_time_ms() const { return (now() - log_epoch_) / 1ms; }
+  // This is no estimate: no further record can have that time.
+  bool has_log_passed(uint64_t time_ms) const { return reached_ms_ > time_ms; }
+  bool has_passed(Expiry expiry) const { return now() >= expiry.at && has_log_passed(expiry.log_time_ms); }
   bool is_log_ahead() const { return log_time_ms() > wall_clock_ms() + 2s / 1ms; }
 
   std::string fresh_id(Bytes prefix) { return text(prefix, std::hex, random.next()); }
@@ -151,6 +165,7 @@ class Context : public World {
 
   std::multimap<Time, std::function<void()>> timers_;
   Time log_epoch_ = now();  // When the log's clock read zero.
+  uint64_t reached_ms_ = 0;
   Time quiet_until_{};
 };
 

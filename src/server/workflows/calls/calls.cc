@@ -427,7 +427,6 @@ void Calls::start(Route& route, const CallLine::Queued& queued) {
   CHECK(address(open.call, route.name));
   // Only a report repays a loan, and an errand's answer has no room for that.
   if (!open.runner && workflow.failures == 0 && !is_slow(queued.queue)) {
-    open.call.lent_time_ms = context_.wall_clock_ms();
     open.loans = route.borrowing.lend(limits_, open.call, context_.now());
     open.call.lent_at = open.position;
     loans_ += open.loans.size();

@@ -182,7 +182,8 @@ Time Limits::poll() {
 Time Limits::serve_gates() {
   if (gates_.empty()) return kNever;
   const Time now = context_.now();
-  written_off_.erase(written_off_.begin(), written_off_.upper_bound(now));
+  while (!written_off_.empty() && context_.has_passed(written_off_.begin()->second->until_))
+    written_off_.erase(written_off_.begin());
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepPeriod;
     std::erase_if(permits_, [&](const auto& it) { return places_wanted(it.first, it.second->gate_) == 0; });

@@ -49,7 +49,7 @@ class Limits {
   // One place, and under a rate some starts. The same holds for it, but give it to `repay` or `write_off`.
   class Loan {
    public:
-    Loan(Gate& gate, uint32_t starts, Time until);
+    Loan(Gate& gate, uint32_t starts, Expiry until);
     Loan(const Loan&) = delete;
     ~Loan();
 
@@ -60,7 +60,7 @@ class Limits {
 
     Permit permit_;
     const uint32_t starts_;
-    const Time until_;  // No step under it counts after this.
+    const Expiry until_;  // No step under it counts after this.
   };
 
   struct ShutGate {

@@ -17,7 +17,7 @@ uint32_t less(uint32_t value, uint64_t part) { return value - std::min<uint64_t>
 
 }  // namespace
 
-Limits::Loan::Loan(Gate& gate, uint32_t starts, Time until)
+Limits::Loan::Loan(Gate& gate, uint32_t starts, Expiry until)
     : permit_(gate, 1, {}), starts_(starts), until_(until) {
   ++gate.fund.lent;
   gate.fund.starts -= starts;
@@ -48,10 +48,12 @@ std::unique_ptr<Limits::Loan> Limits::lend(const Call& call, const LimitName& na
   if (found == gates_.end()) return nullptr;
   Gate& gate = found->second;
   // A call that was admitted would take two places, and such calls could use up all that can be spared.
-  if (call.places > 0 && !gate.fund.is_ample) return nullptr;
-  const Time until = context_.now() + kTimeToBorrow + call.function->timeout;
-  if (gate.fund.spare == 0 || gate.fund.lent >= book_.allowance(gate.key, until) || !may_give_places(gate))
-    return nullptr;
+  // So it borrows only if its function's runs have had further steps.
+  if (call.places > 0 && (steps <= call.places || !gate.fund.is_ample)) return nullptr;
+  const Duration timeout = call.function->timeout;
+  const Expiry until{context_.now() + kTimeToBorrow + timeout, call.lent_until_ms() + timeout / 1ms};
+  if (gate.fund.spare == 0 || !may_give_places(gate)) return nullptr;
+  if (gate.fund.lent >= book_.allowance(gate.key, until.log_time_ms)) return nullptr;
   if (rule->limit.concurrency > 0 && (gate.pool == nullptr || gate.taken >= gate.pool->room()))
     return nullptr;
   const uint32_t starts = std::min(steps, gate.fund.starts);
@@ -66,7 +68,7 @@ void Limits::repay(std::unique_ptr<Loan> loan, uint32_t steps) {
 }
 
 void Limits::write_off(std::unique_ptr<Loan> loan) {
-  const Time until = loan->until_;
+  const Time until = loan->until_.at;
   written_off_.emplace(until, std::move(loan));
 }
 

@@ -19,8 +19,9 @@ uint32_t places_at(const std::map<uint64_t, uint32_t>& places, uint64_t gate) {
 
 }  // namespace
 
-Duration LoanBook::longest_loan() const {
-  return 2 * kRenewalPeriod + kTimeToBorrow + context_.longest_timeout;
+Expiry LoanBook::expiry_of_loans() const {
+  const Duration longest = 2 * kRenewalPeriod + kTimeToBorrow + context_.longest_timeout;
+  return {context_.now() + longest, context_.log_time_ms() + longest / 1ms};
 }
 
 void LoanBook::set_wish(uint64_t gate, uint32_t places) {
@@ -28,8 +29,8 @@ void LoanBook::set_wish(uint64_t gate, uint32_t places) {
   if (places > places_at(stated_, gate)) renew_at_ = {};
 }
 
-uint32_t LoanBook::allowance(uint64_t gate, Time until) const {
-  if (is_closed_ || until > stated_until_) return 0;
+uint32_t LoanBook::allowance(uint64_t gate, uint64_t until_ms) const {
+  if (is_closed_ || until_ms > stated_until_ms_) return 0;
   return std::min(places_at(wishes_, gate), places_at(stated_, gate));
 }
 
@@ -50,16 +51,15 @@ void LoanBook::write(std::function<void()> done) {
   const Time now = context_.now();
   is_writing_ = true;
   renew_at_ = wishes_.empty() ? kNever : now + kRenewalPeriod;
-  if (!is_closed_) sent_until_ = std::max(sent_until_, now + longest_loan());
-  const uint64_t until_ms = context_.log_time_ms() + std::max<Duration>(sent_until_ - now, 0s) / 1ms + 1;
-  const Entry entry{context_.options.name, context_.boot, ++serial_, until_ms, wishes_};
+  if (!is_closed_) sent_until_ms_ = std::max(sent_until_ms_, expiry_of_loans().log_time_ms);
+  const Entry entry{context_.options.name, context_.boot, ++serial_, sent_until_ms_, wishes_};
   // It may count from now on, whatever the answer is.
   for (auto& [gate, places] : stated_) places = std::min(places, places_at(wishes_, gate));
   const auto on_reply = [this, done = std::move(done), places = wishes_,
-                         until = sent_until_](const Reply<client::Appended>& reply) {
+                         until_ms = sent_until_ms_](const Reply<client::Appended>& reply) {
     is_writing_ = false;
     if (reply) {
-      std::tie(stated_, stated_until_) = std::tie(places, until);
+      std::tie(stated_, stated_until_ms_) = std::tie(places, until_ms);
       read(std::nullopt);
     } else {
       context_.note_error(reply.error());
@@ -76,7 +76,7 @@ void LoanBook::write(std::function<void()> done) {
       on_reply);
 }
 
-void LoanBook::read(std::optional<Time> needed_until) {
+void LoanBook::read(std::optional<Expiry> needed_until) {
   reads_ += needed_until ? 1 : 0;
   const auto on_page = [this, needed_until, from = position_](const Reply<client::Page>& page) {
     if (!page && (page.error().code != ErrorCode::kTrimmed || page.error().seq <= from + 1)) {
@@ -84,7 +84,7 @@ void LoanBook::read(std::optional<Time> needed_until) {
       if (!needed_until) return;
       return context_.after(Context::kPause, [this, needed_until] {
         --reads_;
-        if (context_.now() < *needed_until) read(needed_until);
+        if (!context_.has_passed(*needed_until)) read(needed_until);
       });
     }
     reads_ -= needed_until ? 1 : 0;
@@ -109,7 +109,7 @@ void LoanBook::take(const client::Record& record) {
 uint32_t LoanBook::lost_places_at(uint64_t gate) const {
   uint64_t sum = 0;
   for (const auto& [boot, entry] : entries_) {
-    if (boot != context_.boot && entry.until_ms > context_.log_time_ms() && !is_alive_(entry.name, boot))
+    if (boot != context_.boot && !context_.has_log_passed(entry.until_ms) && !is_alive_(entry.name, boot))
       sum += places_at(entry.places, gate);
   }
   return std::min<uint64_t>(sum, UINT32_MAX);
@@ -118,12 +118,13 @@ uint32_t LoanBook::lost_places_at(uint64_t gate) const {
 // `upto` spares the hold of a later entry.
 void LoanBook::release_expired() {
   const uint64_t now_ms = context_.log_time_ms();
-  std::erase_if(entries_, [&](const auto& it) { return it.second.until_ms <= now_ms; });
+  std::erase_if(entries_, [&](const auto& it) { return context_.has_log_passed(it.second.until_ms); });
   client::Release release{.tag = kLoansTag, .upto = last_held_};
   release_at_ = kNever;
   for (const auto& [boot, entry] : entries_) {
     release.before = std::min(release.before.value_or(entry.seq), entry.seq);
-    release_at_ = std::min(release_at_, context_.now() + std::chrono::milliseconds(entry.until_ms - now_ms));
+    const std::chrono::milliseconds left(entry.until_ms - std::min(entry.until_ms, now_ms));
+    release_at_ = std::min(release_at_, context_.now() + left + kRenewalPeriod);
   }
   if (last_held_ == 0) return;
   if (entries_.empty()) last_held_ = 0;

@@ -24,15 +24,15 @@ class LoanBook {
 
   // So many places may be lent there from now on, which includes those that are lent already.
   void set_wish(uint64_t gate, uint32_t places);
-  // As much of that as the log has, for a loan that may be in use until `until`.
-  uint32_t allowance(uint64_t gate, Time until) const;
+  // As much of that as the log has, for a loan that may be in use until that time of the log.
+  uint32_t allowance(uint64_t gate, uint64_t until_ms) const;
   // Returns when to poll again.
   Time poll();
   // Tries once to state the wishes as they are. Nothing may be lent afterwards.
   void close(std::function<void()> done);
 
   // Call it whenever a dispatcher may have left.
-  void read() { read(context_.now() + longest_loan()); }
+  void read() { read(expiry_of_loans()); }
   bool is_reading() const { return reads_ > 0; }
   // Those that dispatchers which are gone may have lent.
   uint32_t lost_places_at(uint64_t gate) const;
@@ -42,10 +42,11 @@ class LoanBook {
     uint64_t seq = 0;
   };
 
-  Duration longest_loan() const;
+  // Of all that an entry which was written now would cover.
+  Expiry expiry_of_loans() const;
   void write(std::function<void()> done);
   // If the tag can't be read, it is reading until `needed_until`.
-  void read(std::optional<Time> needed_until);
+  void read(std::optional<Expiry> needed_until);
   void take(const client::Record& record);
   void release_expired();
 
@@ -53,8 +54,8 @@ class LoanBook {
   const IsAlive is_alive_;
   std::map<uint64_t, uint32_t> wishes_;
   std::map<uint64_t, uint32_t> stated_;  // Whichever of its entries counts, that has at least these,
-  Time stated_until_{};                  // for at least so long.
-  Time sent_until_{};
+  uint64_t stated_until_ms_ = 0;         // for at least so long.
+  uint64_t sent_until_ms_ = 0;
   uint64_t serial_ = 0;
   Time renew_at_ = kNever;
   Time rest_until_{};

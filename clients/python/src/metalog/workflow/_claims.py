@@ -18,6 +18,7 @@ from ._values import Content, encode
 _SHARED_CLAIM = 8
 _OWN_RUNS_TIMEOUT_MS = 60_000
 _MAX_FAILURE_CHARACTERS = 1000
+_UNCALLED = {"error": "its lent place had expired, so it wasn't called", "uncalled": True}
 
 
 class Claims:
@@ -106,6 +107,14 @@ class Claims:
         if (own := self.own()) and not self._is_shared(own):
             await self._recorder.append_now(own.end, {"error": summary_of(error)[:_MAX_FAILURE_CHARACTERS]})
 
+    def give_up_if_late(self) -> bool:
+        """The log's time says whether its claim came while the loan lasted. If not, this queues its end."""
+        loans = self._recorder.dispatch and self._recorder.dispatch.loans
+        if not (loans and (own := self.own()) and "loan" in own.fields and own.time > loans.until):
+            return False
+        self._recorder.put(own.end, _UNCALLED)
+        return True
+
     def stop(self, has_called: bool) -> None:
         by_others = any(it.run != self.run for it in self._all()) or self.may_lack_a_call()
         self._put({"step": self._step, "stop": True, "in_doubt": has_called or by_others})
@@ -183,7 +192,11 @@ class Claims:
         return self._history.claims_by_step.get(self._step, ())
 
     def _counted(self) -> list[Claim]:
-        return [it for it in self._all() if "ms" in it.fields]
+        return [it for it in self._all() if "ms" in it.fields and not self._is_uncalled(it)]
+
+    def _is_uncalled(self, claim: Claim) -> bool:
+        end = self._history.get(claim.end)
+        return end is not None and "uncalled" in end.fields()
 
     def _failures_of_format_4(self) -> Sequence[Entry]:
         return self._history.attempts.get(self._history.key_of(self._step), ())

@@ -1,6 +1,5 @@
 """A loan is a place under a limit that a call has got before asking. clients/handler-protocol.md has more."""
 
-import math
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future
@@ -9,12 +8,12 @@ from typing import Any
 from ._entries import CALL_PREFIX, FAILURE_PREFIX, SUSPEND_PREFIX, Entry
 from ._values import Content
 
+# A late claim costs two appends for nothing, so a run makes none this close to the loans' end.
+_MARGIN_MS = 1000
+
 
 class Loans:
     """Those of one call. A proxy may make that twice, and the first copy to claim a step has them all."""
-
-    # This clock is at least so far behind an engine's, since a call came before it was made.
-    _clock_lag = 0.0
 
     def __init__(self, call: Content) -> None:
         loans = call["loans"]
@@ -25,18 +24,11 @@ class Loans:
         self._taken: set[str] = set()  # The limits whose place a step has.
         self._runs: set[str] = set()  # The `run` of each of its claims under them.
         self._lent_at: int = call.get("lent_at", 0)
-        self._lent_time = float(call.get("lent_time", 0)) / 1000
-        self._seconds = float(call.get("lent_ms", 0)) / 1000
-        self._ends_at = -math.inf
+        self.until: int = call.get("lent_until", 0)  # No step is called under a claim with a later time.
+        self._ends_at = time.monotonic() + (self.until - call["time"] - _MARGIN_MS) / 1000
         self._running = 0
         self._has_claimed = False
         self._is_contested = False  # Another copy of the call may be using them.
-
-    def open(self) -> None:
-        """Once the call is known to be genuine. The time that it has spent on its way counts against them."""
-        now, age = time.monotonic(), time.time() - self._lent_time
-        lag = Loans._clock_lag = max(Loans._clock_lag, -age)
-        self._ends_at = now + self._seconds - (age + lag)
 
     def offers(self, limit: str) -> bool:
         return not self.are_lost and self._left.get(limit, 0) > 0 and time.monotonic() < self._ends_at
@@ -64,6 +56,7 @@ class Loans:
         """Takes the workflow's own records. After a suspension or a failure, the loans may be free."""
         if entry.seq <= self._lent_at:
             return
+        self.are_lost |= entry.time > self.until
         if entry.id.startswith((SUSPEND_PREFIX, FAILURE_PREFIX)):
             self.are_lost = True
         elif entry.id == "input":
