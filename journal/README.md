@@ -117,6 +117,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [admission](admission.md): Ending an overload with its cause, fair shares for tenants, and storms of reconnections.
 - [one-scheduler](one-scheduler.md): Weights for tenants, lines in storage and a share for copies, and why a wait for a core must not slow clients down.
 - [a-full-host](a-full-host.md): Longer pauses for loops that wait for a core, floods' backlogs and storms of reconnections.
+- [moves-on-full-hosts](moves-on-full-hosts.md): Longer pauses and a higher floor while replicas move, and the drill's whole runs of 0.6.0.
 - [load-is-no-failure](load-is-no-failure.md): Why floods, pauses and slow links passed for failures, and a node with a wrong MTU for sound.
 - [stalls-in-a-flood](stalls-in-a-flood.md): The priority inversion behind needless failovers, short turns for a quiet tenant, and why TLS sessions aren't resumed.
 - [quotas](quotas.md): Who counts a tenant's calls and bytes, and who refuses.

@@ -71,7 +71,7 @@ It also had the longer pauses at all times, and let risers have half as much. It
 Copies and passes took their whole quarter in most of those seconds, and job threads up to 60% of a core more. The largest generator had 33 to 64% of a core, and calls spent only 10 to 60 ms in the engine. The long turns marked the two larger tenants, whose calls then waited in their clients.
 Those runs had no profile, so the rest of each turn is unexplained. An earlier one had passes at a fifth of a loop's own work, and tag pages' fills, which aren't paced, at a tenth. The first run also had 28 failovers of primaries that were "slower than their followers".
 
-With a floor of a tenth, three shrinks had cost 0, 0.55 and 0.58 before they were cut short, the last after a whole drill's history. So the floor is a tenth again, and a shrink takes over two minutes. **No whole drill has run with that.**
+With a floor of a tenth, three shrinks had cost 0, 0.55 and 0.58 before they were cut short, the last after a whole drill's history. So the floor is a tenth again, and a shrink takes over two minutes. [Later runs](moves-on-full-hosts.md) showed that to be too little for a move.
 
 These are the next things to try:
 
