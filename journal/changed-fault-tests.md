@@ -818,3 +818,13 @@ The model that changed these two wrote none of the product. Their verdicts and l
 | `RandomLoans` | A tenth of the calls begin up to 22 s late, and the simulated function reads its claim back as the SDKs do. | Stricter, with the same rule. |
 | Three stories of `Loans` in `test_workflow_limits.py` | They tested the wall clocks' rule, which is gone. Six stories of late calls and claims replace them. | Stricter: in five of them the handler's clock shows nothing. |
 | `ManyKeys.TheBidsAreBounded` | It allows 54 bids in place of 53, since a function now has a fourth pool. | As strict: limits still get 50. |
+
+A model that wrote none of those three changes read them, and agrees. It also read these:
+
+| test | verdict |
+| --- | --- |
+| The drivers of `test_dispatched_property.py` | Slightly looser. They drop what a round saw whenever its run begins it again, and don't check that a cancel caused that. A wrong call or result still fails. |
+| The four covered cases that had gone stale | Sound. `restarted-leader-that-misses-storage-stays` demands service before each restart and after the last. |
+| `WhileStorageIsSlow...` | The verdict above holds. Neither scene concerns an answer, only who waits. |
+| `CostlyPasses.TakeOnlyTheStretch...` | Easier, as it says. Nothing bounds the room that is freed when the oldest tags are released first, which is the usual order. The story still demands that all is freed once all are released. |
+| `test_deep_job.py` | Looser. The deep rate need only be below every rate that failed, which the search ensures by itself. Two new tests of the search give it real bounds. |

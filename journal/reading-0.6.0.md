@@ -80,3 +80,26 @@ The seventh timed case to fail, `carried-chain-stops-a-paced-batch-without-its-r
 Of the recorder's seeds 91000 to 91039, 37 were clean, beside a sweep of the simulator. Two raised an alarm, and both had a capacity of 32 MiB. In 91023 held records had half of a shard's room, so a schedule stayed overdue. In 91032 a restore was refused for lack of room. Neither gave a wrong answer, and neither is traced. 91034 had no verdict after six minutes, and was ended.
 
 Of the simulator's seeds 30000000 to 30099999, one stalled. In 30074259 each leader steps down within a second, since too few sequencers answer and sync. That was [a late echo](bugs/ordering.md#deaf-peers-repeat-a-late-echo).
+
+## The last fixes
+A model that wrote none of them read each one, and ran the cases that CI leaves out.
+
+| find | how |
+| --- | --- |
+| The first form of the fix for pacing sleeps [let a cancelled order charge](bugs/cancels.md#outage-lets-a-cancelled-sleep-run-into-a-charge). | Asking how long a step can stay unclaimed. It never landed in that form. |
+| [Only seven slow steps began under a limit of eight](bugs/dispatcher.md#admitted-call-takes-two-places). | Three cases that CI leaves out stopped before their questions. |
+| The Python SDK [lost up to 6 of 1,000 alarms](bugs/clients.md#python-alarm-hangs-a-call-for-ever). | A timed case, whose earlier failure had been blamed on Python. The tester first blamed the case's own threads, and changed it in vain. |
+| A proof that one of [the erased twins](bugs/erasures.md#twin-of-a-held-copy-keeps-its-data) couldn't be fixed was wrong. | The journal had solved the same problem for the first cluster version. |
+
+These found nothing:
+
+- **A restore past the capacity.** A point of 105 MiB, with 79 held tags and an erasure, was restored under a capacity of 32 MiB. The cluster took an append within a second, kept every held record, and had shrunk to 32 MiB 20 s later (measured, in one run).
+- **The new lists of spared records.** The real 0.5.0 purged by one after a restore, and kept the later records.
+- **By reading alone:** the log's end of a loan, the frames' echo, the pauses during moves, the replicas for a quiet newcomer, and the search for old restarts.
+- **Installed copies.** The tutorial ran from the unpacked Debian package, with each SDK installed outside the checkout, and the checkout hidden. Each SDK ended and undid workflows that the other had begun.
+
+Three things were reasoned, and left:
+
+- The search for old restarts believes a tag that says it is a copy. So a tenant that has written such records before an `upgrade finalize` can have another tenant's erasure refused. The error names the false copy, and an operator can erase that.
+- That search stops at the first list that it can't append to, as for a tenant that is over its quota. The command then fails and says so.
+- If an outage begins between two steps of one branch, a cancel during it doesn't interrupt another branch's plain sleep that runs out meanwhile. A crash during a step has always had that effect. `cancellable=True` on the sleep prevents both.
