@@ -40,6 +40,7 @@ At first a run went by its own wall clock, and [a late call could pass a limit](
 
 Times never decrease along the log. So once a dispatcher has read a heartbeat that is past `lent_until`, no claim in time can follow. It frees an unrepaid loan only after one that is a timeout later still.
 Its own estimate of the log's time won't do, since a log whose clock is ahead leaves an outage out. A step under a loan thus counts for at least a timeout from its claim's time, as one with a given place does after a crash.
+Idle dispatchers make no heartbeats, so one that awaits such a time makes one. Without that, the tag stayed held in 10 of 30 seeds.
 The run's monotonic clock only saves it from claims that would be late.
 
 A late claim is closed as `uncalled`, and the run asks for a place. It uses up no attempt. Like a crash between a claim and its call, it does leave the step in doubt, so a later `TerminalError` or cancel runs its undo without a value.

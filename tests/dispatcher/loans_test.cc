@@ -41,6 +41,11 @@ class Loans : public Undispatched {
     cluster.run_for(plan.work + 50ms);
     return began.size() - before;
   }
+  void expect_no_hold() {
+    const auto held =
+        await<client::HeldPage>([](WireLog& log, auto done) { log.held({"$workflows/loans"}, done); });
+    EXPECT_THAT(held->tags, IsEmpty());
+  }
   // Returns the most steps that have run at once meanwhile.
   size_t flood(const std::string& stem, Duration length) {
     start_many(stem, 60, {.limit = "dhl", .step = 2s});
@@ -58,9 +63,14 @@ TEST_F(Loans, SaveTheSuspensionAndLeaveNoHold) {
   begin({"ship/", "dhl", 16});
   EXPECT_EQ(trickle("ship/", 20), 20);
   cluster.run_for(1min);
-  const auto held =
-      await<client::HeldPage>([](WireLog& log, auto done) { log.held({"$workflows/loans"}, done); });
-  EXPECT_THAT(held->tags, IsEmpty());
+  expect_no_hold();
+}
+
+TEST_F(Loans, ThatAreNotRepaidExpireThoughTheClusterIsIdle) {
+  begin({"ship/", "dhl", 16});
+  ASSERT_EQ(lend_long({.limit = "dhl", .step = 1s, .drops = true}), 2);
+  cluster.run_for(90s);
+  expect_no_hold();
 }
 
 TEST_F(Loans, AreNotMadeForKeysOrToHandlersThatNameNoLimit) {

@@ -135,12 +135,19 @@ class Context : public World {
   void set_log_time(uint64_t time_ms) {
     log_epoch_ = epoch_for(time_ms);
     reached_ms_ = time_ms;
+    wants_log_time_ = false;
   }
   void raise_log_time(uint64_t time_ms) { log_epoch_ = std::min(log_epoch_, epoch_for(time_ms)); }
   uint64_t log_time_ms() const { return (now() - log_epoch_) / 1ms; }
   // This is no estimate: no further record can have that time.
   bool has_log_passed(uint64_t time_ms) const { return reached_ms_ > time_ms; }
-  bool has_passed(Expiry expiry) const { return now() >= expiry.at && has_log_passed(expiry.log_time_ms); }
+  // Idle dispatchers make no heartbeats, so this asks for one if only the log has yet to show it.
+  bool check_expiry(Expiry expiry) {
+    if (now() < expiry.at) return false;
+    wants_log_time_ |= !has_log_passed(expiry.log_time_ms);
+    return has_log_passed(expiry.log_time_ms);
+  }
+  bool wants_log_time() const { return wants_log_time_; }
   bool is_log_ahead() const { return log_time_ms() > wall_clock_ms() + 2s / 1ms; }
 
   std::string fresh_id(Bytes prefix) { return text(prefix, std::hex, random.next()); }
@@ -166,6 +173,7 @@ class Context : public World {
   std::multimap<Time, std::function<void()>> timers_;
   Time log_epoch_ = now();  // When the log's clock read zero.
   uint64_t reached_ms_ = 0;
+  bool wants_log_time_ = false;
   Time quiet_until_{};
 };
 

@@ -182,7 +182,7 @@ Time Limits::poll() {
 Time Limits::serve_gates() {
   if (gates_.empty()) return kNever;
   const Time now = context_.now();
-  while (!written_off_.empty() && context_.has_passed(written_off_.begin()->second->until_))
+  while (!written_off_.empty() && context_.check_expiry(written_off_.begin()->second->until_))
     written_off_.erase(written_off_.begin());
   if (now >= sweep_at_) {
     sweep_at_ = now + kSweepPeriod;

@@ -84,7 +84,7 @@ void LoanBook::read(std::optional<Expiry> needed_until) {
       if (!needed_until) return;
       return context_.after(Context::kPause, [this, needed_until] {
         --reads_;
-        if (!context_.has_passed(*needed_until)) read(needed_until);
+        if (!context_.check_expiry(*needed_until)) read(needed_until);
       });
     }
     reads_ -= needed_until ? 1 : 0;
@@ -118,7 +118,9 @@ uint32_t LoanBook::lost_places_at(uint64_t gate) const {
 // `upto` spares the hold of a later entry.
 void LoanBook::release_expired() {
   const uint64_t now_ms = context_.log_time_ms();
-  std::erase_if(entries_, [&](const auto& it) { return context_.has_log_passed(it.second.until_ms); });
+  std::erase_if(entries_, [&](const auto& it) {
+    return it.second.until_ms <= now_ms && context_.check_expiry({.log_time_ms = it.second.until_ms});
+  });
   client::Release release{.tag = kLoansTag, .upto = last_held_};
   release_at_ = kNever;
   for (const auto& [boot, entry] : entries_) {

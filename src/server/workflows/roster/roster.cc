@@ -333,7 +333,7 @@ bool Roster::has_news() const {
   const Beat now = own_beat();
   if (now.counts != self.last.counts || now.progress.due_ms != self.last.progress.due_ms) return true;
   if (!now.unreached.empty() || helps(now) || now.is_searching != self.last.is_searching) return true;
-  if ((now.doubt_ms > 0) != (self.last.doubt_ms > 0)) return true;
+  if ((now.doubt_ms > 0) != (self.last.doubt_ms > 0) || context_.wants_log_time()) return true;
   if (std::ranges::any_of(pools_, [](const auto& pool) { return pool.second.has_news(); })) return true;
   // One that beats again and again sees work, and will drop those who stay silent.
   return trimmed_beat_ == self.heard || std::ranges::any_of(members_, [&](const auto& other) {
