@@ -794,6 +794,7 @@ The same model then changed these, after [tracing three runs](independent-check.
 | The recorder's clean-up | It releases the benchmark's tags 500 at a time. | It asserts the same. |
 | The recorder's rule for a signal that returns false | That is also right after `workflow/closed`, in a workflow that was drawn to close its signals. | As strict for all others. Those workflows get two further rules. |
 | The recorder's new rule for `close_signals` | It may be told that there is no such workflow, if a forgetting may have passed that one's result. | The rule's first form allowed no such answer (seed 73100). A forgotten ID is new. |
+| The clean-up's last append | With at most 2f storage nodes, the stopped one first comes back. | Stricter. That append timed out and was ignored. It landed after the auditor had gone, so a forced promotion showed a record that the checker lacked (seed 73302). |
 | Two planted faults | Their victim must be the append that made the hold. | They once picked a `hold_if_new` that held nothing, and so spoiled nothing. |
 
 A model that wrote none of those changes then read them. It ran none of them.

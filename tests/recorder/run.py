@@ -437,7 +437,10 @@ def clean_up(c, seed, shared, first, catch_up):
     if not c.healthy(60):
         return [("HEAL", "not healthy after a refill: " + c.cli("status", "--check").stderr[-400:])]
     c.shape["f"] and c.of("storage")[-1].stop()
-    return problems or read_everything(c, seed, shared, 6) or catch_up()
+    problems = problems or read_everything(c, seed, shared, 6)
+    # With too few nodes left the append would wait, and land when the auditor is gone.
+    c.shape["storage"] <= 2 * c.shape["f"] and c.healthy(60)
+    return problems or catch_up()
 
 
 def run(folder, seed, shape, seconds):
