@@ -63,11 +63,17 @@ TEST(Buckets, GivesTheLastPagesOfErasuresWithoutListingAll) {
 struct Script final : S3Transport {
   S3Response perform(const S3Request& request) override {
     paths.push_back(request.path);
+    headers = {request.headers.begin(), request.headers.end()};
+    body.clear();
+    for (const Bytes part : request.body) body += part;
     return answers.at(paths.size() - 1);
   }
+  uint32_t crc32c(Bytes /*bytes*/) const override { return 0x01020304; }
   void cancel() override {}
 
   std::vector<S3Response> answers;
+  std::map<std::string, std::string> headers;  // These two are of the last request.
+  std::string body;
   std::vector<std::string> paths;
 };
 
@@ -104,6 +110,53 @@ TEST_F(ScriptedS3, ListsPastAShortPage) {
   EXPECT_THAT(*bucket->list("folder", "1", 5), ElementsAre("2&"));
   EXPECT_EQ(script->paths[1],
             "/bucket?list-type=2&max-keys=5&prefix=a%3Db%2Ffolder%2F&continuation-token=t%2F%2B");
+}
+
+// The answers to a wrong CRC, a right one, a repeat of that, and a read.
+class ScriptedS3WithLargePuts : public ScriptedS3 {
+ protected:
+  void put_twice(std::vector<S3Response> to_the_probe) {
+    script->answers = std::move(to_the_probe);
+    const size_t removal = script->answers.size();
+    script->answers.insert(script->answers.end(), 3, ok);
+    for (const char* key : {"one", "two"}) ASSERT_TRUE(bucket->put(key, large, ""));
+    ASSERT_EQ(script->paths.size(), script->answers.size());
+    EXPECT_EQ(script->paths[removal], script->paths[0]);
+  }
+  void expect_md5() { EXPECT_TRUE(script->headers.contains("Content-MD5") && script->body == large); }
+
+  const std::string large = std::string(kMiB + 1, 'p');
+  const S3Response ok{200};
+  const S3Response refusal{400, "", "<Error><Code>BadDigest</Code></Error>"};
+  const S3Response taken{412};
+};
+
+TEST_F(ScriptedS3WithLargePuts, SendsACrcToAStoreThatChecksIt) {
+  put_twice({refusal, ok, taken, {200, "", large}});
+  EXPECT_TRUE(script->body == text("100000\r\n", large.substr(1),
+                                   "\r\n1\r\np\r\n0\r\nx-amz-checksum-crc32c:AQIDBA==\r\n\r\n"));
+  EXPECT_EQ(script->headers["Content-Length"], text(script->body.size()));
+  EXPECT_EQ(script->headers["If-None-Match"], "*");
+}
+
+TEST_F(ScriptedS3WithLargePuts, KeepsToMd5IfTheStoreTakesAWrongCrc) {
+  put_twice({ok});
+  expect_md5();
+}
+
+TEST_F(ScriptedS3WithLargePuts, KeepsToMd5IfTheStoreRefusesForAnotherReason) {
+  put_twice({{503}});
+  expect_md5();
+}
+
+TEST_F(ScriptedS3WithLargePuts, KeepsToMd5IfTheStoreThenIgnoresTheCondition) {
+  put_twice({refusal, ok, ok});
+  expect_md5();
+}
+
+TEST_F(ScriptedS3WithLargePuts, KeepsToMd5IfTheStoreKeepsTheFrames) {
+  put_twice({refusal, ok, taken, {200, "", "100000\r\n" + large}});
+  expect_md5();
 }
 
 TEST(BucketPlaces, AreCheckedBeforeAnyRequest) {

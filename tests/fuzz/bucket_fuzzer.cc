@@ -52,7 +52,9 @@ std::map<std::string, std::string> sound_objects() {
     object.chunks = {{0, ChunkKind::kLog, 1, Offset(number), log_of(Offset(number - 1))}};
     if (number == 1) object.chunks.push_back({0, ChunkKind::kBase, 0, Offset(), encoded(Base())});
     object.tags = tags_in(object.chunks, kCluster);
-    bucket.objects[life.object_key(0, number)] = encode_object(life, object);
+    Buffer encoding;
+    encode_object(encoding, life, object);
+    bucket.objects[life.object_key(0, number)] = encoding.view();
   }
   return bucket.objects;
 }

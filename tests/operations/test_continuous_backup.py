@@ -125,6 +125,21 @@ class InS3(ContinuousCase):
         self.await_backup()
         self.assertRegex(self.do("restore", url, "--check"), r"This is point 2\.")
 
+    def test_large_objects_go_with_a_crc_that_the_store_checks(self) -> None:
+        url = "s3://plain/large"
+        self.start_cluster("--set", f"backup.url={url}")
+        for number in range(3):  # Each takes two chunks of a put.
+            command = [str(METALOG), "append", "--dir", str(self.cluster.dir), f"scan/{number}"]
+            subprocess.run(command, input=os.urandom(2**19).hex(), text=True, capture_output=True, check=True)
+        kept = self.records()
+        self.await_backup()
+        self.assertIn(
+            "checksum", (self.store.dir / "log").read_text(), "it has refused the probe's wrong one"
+        )
+        self.assertNotIn(b"probes/", self.store.call("GET", "plain?list-type=2&prefix=large").stdout)
+        self.lose_cluster_and_restore(url)
+        self.assertTrue(self.records() == kept)
+
     def test_a_sweep_leaves_no_old_version(self) -> None:
         self.store.make_bucket("versions", versioned=True)
         self.start_cluster("--set", "backup.url=s3://versions", "--set", "backup.sweep=1s")

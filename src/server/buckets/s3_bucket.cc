@@ -1,15 +1,16 @@
 #include "server/buckets/s3_bucket.h"
 
-#include <openssl/evp.h>
-
 #include <array>
 #include <atomic>
 #include <boost/property_tree/xml_parser.hpp>
 #include <cerrno>
 #include <iomanip>
+#include <mutex>
+#include <random>
 
 #include "common/base/text.h"
 #include "common/base/types.h"
+#include "server/buckets/s3_upload.h"
 
 namespace metalog {
 namespace {
@@ -21,6 +22,8 @@ using Xml = boost::property_tree::ptree;
 constexpr std::chrono::seconds kPatience = 20s;
 constexpr std::chrono::seconds kPatienceForWholeObjects = 120s;
 constexpr uint64_t kLeastBytesPerSecond = 256 * kKiB;
+// A backup that has only smaller objects gains nothing from a CRC, and never tries one.
+constexpr size_t kLeastBytesForCrc = kMiB;
 
 struct Cause {
   Bytes code;
@@ -52,13 +55,6 @@ std::string escaped(Bytes plain, Bytes also_plain = "") {
              : out << '%' << std::uppercase << std::hex << std::setfill('0') << std::setw(2) << int{code};
   }
   return out.str();
-}
-
-std::string md5_of(Bytes body) {
-  std::array<unsigned char, 16> digest{};
-  std::array<unsigned char, 25> base64{};
-  CHECK(EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr) == 1);
-  return {base64.begin(), base64.begin() + EVP_EncodeBlock(base64.data(), digest.data(), digest.size())};
 }
 
 // Empty unless the document is well-formed and has that root.
@@ -102,16 +98,9 @@ class S3Bucket final : public backup::Bucket {
   }
 
   Status put(const std::string& key, Bytes bytes, const std::string& version) override {
-    const S3Request request{
-        "PutObject",
-        "PUT",
-        path_of(key),
-        {{"Content-Length", text(bytes.size())},
-         {"Content-MD5", md5_of(bytes)},
-         {version.empty() ? "If-None-Match" : "If-Match", version.empty() ? "*" : version}},
-        bytes,
-        kPatience + std::chrono::seconds(bytes.size() / kLeastBytesPerSecond)};
-    const Result<S3Response> response = perform(request);
+    const bool by_crc = bytes.size() >= kLeastBytesForCrc && checks_crc();
+    const Result<S3Response> response =
+        send_put(key, bytes, version, by_crc ? std::optional(transport_->crc32c(bytes)) : std::nullopt);
     if (response) return {};
     return response.failure().error_number == ENOENT ? Failure{response.failure().message, EEXIST}
                                                      : response.failure();
@@ -159,6 +148,38 @@ class S3Bucket final : public backup::Bucket {
   }
   std::string describe() const { return text("s3://", name_, " at ", endpoint_, ": "); }
 
+  Result<S3Response> send_put(const std::string& key, Bytes bytes, const std::string& version,
+                              std::optional<uint32_t> crc) {
+    S3Request request{
+        "PutObject",  "PUT",
+        path_of(key), {{version.empty() ? "If-None-Match" : "If-Match", version.empty() ? "*" : version}},
+        {},           kPatience + std::chrono::seconds(bytes.size() / kLeastBytesPerSecond)};
+    std::optional<ChunkedBody> chunked;
+    crc ? void(chunked.emplace(request, bytes, *crc)) : set_body_with_md5(request, bytes);
+    return perform(request);
+  }
+
+  // Only a store that shows it gets a CRC: it refuses a wrong one, keeps the bytes of a right one, and obeys
+  // the condition. After any other answer, or none, this process stays with MD5.
+  bool checks_crc() {
+    std::call_once(crc_was_tried_, [this] {
+      std::random_device random;
+      const std::string key = text("probes/crc-", std::hex, random(), random());
+      const std::string bytes(ChunkedBody::kChunkBytes + 1, 'p');
+      const uint32_t crc = transport_->crc32c(bytes);
+      const auto error_of = [&](uint32_t claimed) {
+        const Result<S3Response> response = send_put(key, bytes, "", claimed);
+        return response ? 0 : response.failure().error_number;
+      };
+      if (error_of(~crc) == EILSEQ && error_of(crc) == 0 && error_of(crc) == EEXIST) {
+        const Result<Stored> stored = get(key, kWhole);
+        checks_crc_ = stored && stored->bytes == bytes;
+      }
+      std::ignore = remove(key);
+    });
+    return checks_crc_;
+  }
+
   Result<S3Response> perform(const S3Request& request) {
     S3Response response = transport_->perform(request);
     if (response.has_version) keeps_versions_ = true;
@@ -166,10 +187,11 @@ class S3Bucket final : public backup::Bucket {
     if (response.status == 0)
       return Failure{text(describe(), request.operation, " failed: ", response.error), EIO};
     const std::string code = code_of(response);
-    const int error = code == "NoSuchKey"      ? ENOENT
-                      : response.status == 412 ? EEXIST
-                      : response.status == 416 ? ERANGE
-                                               : EIO;
+    const int error = code == "NoSuchKey"                                              ? ENOENT
+                      : response.status == 412                                         ? EEXIST
+                      : response.status == 416                                         ? ERANGE
+                      : code.ends_with("Digest") || code.ends_with("ChecksumMismatch") ? EILSEQ
+                                                                                       : EIO;
     const auto* cause = std::ranges::find(kCauses, code, &Cause::code);
     return Failure{text(describe(), cause == kCauses.end() ? "the store refused" : cause->meaning, " (",
                         request.operation, " got ", response.status, code.empty() ? "" : " ", code, ')'),
@@ -215,6 +237,8 @@ class S3Bucket final : public backup::Bucket {
   const std::string name_;
   std::string prefix_;
   std::atomic<bool> keeps_versions_ = false;
+  std::once_flag crc_was_tried_;
+  bool checks_crc_ = false;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,8 +15,9 @@ struct S3Request {
   const char* method = "";
   std::string path;  // Escaped, and with its query.
   std::vector<std::pair<std::string, std::string>> headers;
-  std::string_view body;
-  std::chrono::seconds patience{};  // For the whole answer.
+  std::vector<std::string_view> body;  // Its parts. They are read only during `perform`.
+  std::chrono::seconds patience{};     // For the whole answer.
+  bool has_trailer = false;            // The body is framed as `aws-chunked`, which the signature must say.
 };
 
 struct S3Response {
@@ -31,6 +33,8 @@ class S3Transport {
  public:
   virtual ~S3Transport() = default;
   virtual S3Response perform(const S3Request& request) = 0;
+  // The library has one that uses the processor's instructions.
+  virtual uint32_t crc32c(std::string_view bytes) const = 0;
   // Ends the requests that are under way, and refuses later ones.
   virtual void cancel() = 0;
 };

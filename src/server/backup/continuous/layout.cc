@@ -32,11 +32,16 @@ char* encode_envelope_at(char* const begin, const FileFormat& format, const T& v
 
 // An envelope for each value. All of the log passes through here, so it is copied only once.
 template <class... Values>
-std::string wrapped(uint64_t life_id, const Values&... values) {
-  std::string out(((envelope_bytes("") + encoded_size(values)) + ...), '\0');
-  char* at = out.data();
+void wrap(Buffer& out, uint64_t life_id, const Values&... values) {
+  char* at = out.extend(((envelope_bytes("") + encoded_size(values)) + ...));
   ((at = encode_envelope_at(at, format_of(life_id), values)), ...);
-  return out;
+}
+
+template <class T>
+std::string wrapped(uint64_t life_id, const T& value) {
+  Buffer out;
+  wrap(out, life_id, value);
+  return std::string(out.view());
 }
 
 Failure damage(const std::string& key) { return {text("the backup's ", key, " is damaged"), EBADMSG}; }
@@ -269,8 +274,8 @@ TagHashes tags_in(const std::vector<Chunk>& chunks, ClusterId cluster) {
   return hashes;
 }
 
-std::string encode_object(const Life& life, const Object& object) {
-  return wrapped(life.id, object.head, object.tags, object.chunks);
+void encode_object(Buffer& out, const Life& life, const Object& object) {
+  wrap(out, life.id, object.head, object.tags, object.chunks);
 }
 
 Result<Object> read_object(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number, Upto part) {

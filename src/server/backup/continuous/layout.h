@@ -188,7 +188,7 @@ struct Object {
 
 enum class Upto { kHead, kTags, kChunks };
 
-std::string encode_object(const Life& life, const Object& object);
+void encode_object(Buffer& out, const Life& life, const Object& object);
 Result<Object> read_object(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number, Upto part);
 
 // The number of the folder's newest object, or zero.

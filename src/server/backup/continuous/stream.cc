@@ -64,17 +64,17 @@ struct Stream::Draft {
       if (Status found = frees_objects ? find_needed(bucket, life, stream, object.head) : Status(); !found)
         return found.failure();
       object.tags = tags_in(object.chunks, life.cluster);
-      bytes = encode_object(life, object);
+      encode_object(bytes, life, object);
       object.chunks = {};
     }
-    const Status created = create(bucket, life.object_key(stream, object.head.number), bytes);
+    const Status created = create(bucket, life.object_key(stream, object.head.number), bytes.view());
     if (!created && created.failure().error_number != EEXIST) return created.failure();
     return created.ok();
   }
 
   Object object;
   bool frees_objects = false;
-  std::string bytes;
+  Buffer bytes;
 };
 
 uint64_t Stream::unswept_erasures() const {
@@ -332,8 +332,9 @@ void Stream::seal() {
   if (upkeep_.is_sweep_due(next_.sweep))
     next_.sweep = {next_.sweep.swept, shared.erasures.count(), next_.number + 1,
                    std::max<uint64_t>(context_.served_ms(), 1)};
-  draft_ = std::make_shared<Draft>(
-      Draft{{next_, {}, std::exchange(chunks_, {})}, std::exchange(frees_objects_, false)});
+  draft_ = std::make_shared<Draft>(Draft{{next_, {}, std::exchange(chunks_, {})},
+                                         std::exchange(frees_objects_, false),
+                                         std::move(spare_bytes_)});
   ++next_.number;
   gathered_bytes_ = 0;
   has_news_ = false;
@@ -356,6 +357,10 @@ void Stream::write() {
 void Stream::on_written() {
   written_ = std::move(draft_->object.head);
   context_.wants_point |= draft_->frees_objects;
+  if (Buffer& bytes = draft_->bytes; bytes.size() >= bytes.capacity() / 4) {
+    bytes.clear();
+    spare_bytes_ = std::move(bytes);
+  }
   draft_.reset();
   note_lengths();
 }

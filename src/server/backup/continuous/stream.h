@@ -105,7 +105,8 @@ class Stream final : private ChunkSink {
   Head written_;       // The newest in the bucket,
   Time confirmed_at_;  // as of this time.
   std::shared_ptr<Draft> draft_;
-  Head next_;  // With the chunks that have gathered.
+  Buffer spare_bytes_;  // The last draft's, since fresh pages cost more than the copy into them.
+  Head next_;           // With the chunks that have gathered.
   std::vector<Chunk> chunks_;
   uint64_t gathered_bytes_ = 0;
   bool has_news_ = false;

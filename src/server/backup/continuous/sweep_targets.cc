@@ -27,7 +27,9 @@ Status SweepTargets::sweep(Bucket& bucket, const Life& life, uint32_t stream, co
     chunk.body = std::move(body);
   }
   const std::string key = life.object_key(stream, object.head.number);
-  const Status put = changes ? bucket.put(key, encode_object(life, *whole), whole->version) : Status();
+  Buffer bytes;
+  if (changes) encode_object(bytes, life, *whole);
+  const Status put = changes ? bucket.put(key, bytes.view(), whole->version) : Status();
   return put ? bucket.remove_old_versions(key) : put;
 }
 

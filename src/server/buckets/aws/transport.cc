@@ -1,12 +1,12 @@
 // The S3Transport of aws-c-s3.
 #include <aws/auth/credentials.h>
+#include <aws/checksums/crc.h>
 #include <aws/common/uri.h>
 #include <aws/http/request_response.h>
 #include <aws/io/channel_bootstrap.h>
 #include <aws/io/event_loop.h>
 #include <aws/io/host_resolver.h>
 #include <aws/io/retry_strategy.h>
-#include <aws/io/stream.h>
 #include <aws/io/tls_channel_handler.h>
 #include <aws/s3/s3_client.h>
 
@@ -15,6 +15,7 @@
 #include <memory>
 #include <mutex>
 
+#include "server/buckets/aws/lent_body.h"
 #include "server/buckets/s3_transport.h"
 
 namespace metalog {
@@ -61,6 +62,8 @@ class Transport final : public S3Transport {
     if (!credentials_) return false;
     aws_signing_config_aws signing{};
     aws_s3_init_default_signing_config(&signing, cursor(region_), credentials_.get());
+    trailer_signing_ = signing;
+    trailer_signing_.signed_body_value = g_aws_signed_body_value_streaming_unsigned_payload_trailer;
     // The usual pauses may outlast a request's patience, which would then hide the cause.
     aws_exponential_backoff_retry_options pauses{};
     pauses.el_group = loops_.get();
@@ -81,18 +84,17 @@ class Transport final : public S3Transport {
 
   // A call that is given up lives on until the library has done with it, which may take many seconds.
   S3Response perform(const S3Request& request) override {
-    const auto call = std::make_shared<Call>(Call{signal_, std::string(request.body)});
-    const aws_byte_cursor body = cursor(call->body);
-    const Owned<aws_input_stream, aws_input_stream_release> stream(
-        aws_input_stream_new_from_cursor(memory_, &body));
+    const auto call = std::make_shared<Call>(Call{signal_});
+    LentBody body(request.body);
     const auto message = message_of(request);
-    if (!request.body.empty()) aws_http_message_set_body_stream(message.get(), stream.get());
+    if (!body.is_empty()) aws_http_message_set_body_stream(message.get(), body.stream());
 
     aws_s3_meta_request_options options{};
     options.type = AWS_S3_META_REQUEST_TYPE_DEFAULT;
     options.operation_name = cursor(request.operation);
     options.message = message.get();
     options.endpoint = &endpoint_;
+    if (request.has_trailer) options.signing_config = &trailer_signing_;
     options.user_data = call.get();
     options.headers_callback = Call::on_headers;
     options.body_callback = Call::on_body;
@@ -115,6 +117,10 @@ class Transport final : public S3Transport {
     return {.error = may_distrust
                          ? "it gave no answer in time, or its certificate isn't trusted (see AWS_CA_BUNDLE)"
                          : "it gave no answer in time"};
+  }
+
+  uint32_t crc32c(std::string_view bytes) const override {
+    return aws_checksums_crc32c_ex(cursor(bytes).ptr, bytes.size(), 0);
   }
 
   void cancel() override { signal_->raise(signal_->is_cancelled); }
@@ -166,7 +172,6 @@ class Transport final : public S3Transport {
     }
 
     std::shared_ptr<Signal> signal;
-    std::string body;
     S3Response response;
     bool has_finished = false;
     std::shared_ptr<Call> self;
@@ -197,6 +202,7 @@ class Transport final : public S3Transport {
   aws_allocator* const memory_ = aws_default_allocator();
   std::string region_;
   aws_uri endpoint_{};
+  aws_signing_config_aws trailer_signing_{};
   aws_tls_connection_options tls_{};
   Owned<aws_event_loop_group, aws_event_loop_group_release> loops_;
   Owned<aws_host_resolver, aws_host_resolver_release> resolver_;
