@@ -51,7 +51,7 @@ Creating a key once stops a second copier only while that key exists. One that w
 
 ## The client
 aws-c-s3 comes from conda-forge as shared libraries with their own OpenSSL. Linked in, every command would load 11 MB, and the binary couldn't be copied alone. As a plugin it costs nothing until a URL needs it, and a build without it differs by one file.
-The plugin only signs and sends. The protocol is in the program, where a scripted store tests it. Every put is a single request with `Content-MD5`, since objects have about 16 MiB.
+The plugin only signs and sends. The protocol is in the program, where a scripted store tests it. Every put is a single request with a checksum, since objects have about 16 MiB.
 
 A node took 10 s to stop while the store hung (measured), since the library can't cancel a handshake. So a call that is given up owns its bytes, and is left behind.
 An untrusted certificate showed as "no answer". I blamed the pauses between retries and shortened them, which cut a wrong clock's report from 11 s to 3 s, but didn't help this. Most likely s2n delays its errors on purpose. So the message names that cause too.
@@ -106,7 +106,27 @@ The limit is one checksum and one send of a step's 345 bytes: 0.5 µs for MD5 at
 
 An object is now encoded in one pass, and its filter takes only the tags' cheap hash. MD5 stays, at about two fifths of what is left. SeaweedFS 4.18 stored an object with a wrong CRC32, CRC32C, CRC64, SHA-1 or SHA-256, signed or not, and refused only a wrong MD5 (measured). A damaged put would otherwise show only at a restore.
 
-**The aim of a tenth is missed, and those two changes showed no gain.** I expected 0.5 µs a step from them. But in the second set the machine's cores waited 70 s for their host, against 10 s in the first, and the runs spread by more than that gain. What stands in the way is MD5, the copies between the storage loop and the socket, and a store on the same machine. A store on another machine wasn't tried.
+**The aim of a tenth was still missed, and those two changes showed no gain.** I expected 0.5 µs a step from them. But in the second set the machine's cores waited 70 s for their host, against 10 s in the first, and the runs spread by more than that gain. What stands in the way is MD5, the copies between the storage loop and the socket, and a store on the same machine. A store on another machine wasn't tried.
+
+## A CRC in place of MD5
+SeaweedFS ignores a CRC in a header, but refuses a wrong one in the trailer of an `aws-chunked` body (measured). Other stores may ignore or misread that. So before its first put of 1 MiB, each process tries a wrong CRC, a right one and a repeat, and reads the object back. Unless all four go as they should, it stays with MD5.
+
+| change | gain in µs a step, from one profile each on two busy cores |
+| --- | --- |
+| CRC32C in a trailer | 0.5. It costs the store a tenth more CPU, by 60 puts of 16 MiB. |
+| The library reads the caller's bytes, which a call that gives up takes back. | 0.15 |
+| A stream encodes into its last object's memory, and doesn't zero it. | 0.05 |
+
+The quiet machine then ran the old and the new build by turns, with the command above and `--seconds 12`. The host was disturbed during the first four pairs, and the runs without the backup show it.
+
+| build | thousand steps a second without and with the backup, in the order of each build's runs | ratios |
+| --- | --- | --- |
+| old | 593 and 881; 633 and 528; 989 and 885 | 1.48, 0.83, 0.89 |
+| new | 666 and 533; 641 and 593; 928 and 921; 986 and 899; 938 and 931; 999 and 957 | 0.80, 0.93, 0.99, 0.91, 0.99, 0.96 |
+
+**The aim is met: the median of the new pairs is 0.94** (measured). One disturbed pair missed it, and the old build's range is too wide to give the gain exactly. In the quiet runs the backup added 0.7 to 2.2 µs to the servers' CPU for a step, against 2.8 in the old build's one. The lag stayed within 2.1 s, so the store kept up.
+
+What is left is mostly copying: two copies in the storage loop, up to four in the copier's connection, and one in the library. Smaller pulls would spare some, but a shard has only one under way, and might then fall behind. That wasn't tried.
 
 ## Left to do
 - Compression, which needs a new version of the objects.
