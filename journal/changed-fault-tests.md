@@ -803,7 +803,7 @@ A model that wrote none of those changes then read them. It ran none of them.
 | --- | --- |
 | The wait for health | It excuses no other name. It is slightly looser, since that restart would also cure a stall that the same leader had. |
 | The end of faults | Slightly looser. It takes the error's word that held records have half of the room, and its trim could end an unrelated stall. It happens only with a capacity, and each time is counted as `L19`. |
-| A signal that returns false, the clean-up, the planted faults and the refusal of a point | Sound. |
+| A signal that returns false, both changes to the clean-up, the planted faults and the refusal of a point | Sound. |
 | The steps under a limit of 8 or more | The table omits this. Outside floods most now take 35 ms or less, so more use loans and fewer overlap. The floods last twice as long, and the rule is the same. |
 
 ## Cases whose own scenes failed

@@ -95,8 +95,10 @@ These found nothing:
 
 - **A restore past the capacity.** A point of 105 MiB, with 79 held tags and an erasure, was restored under a capacity of 32 MiB. The cluster took an append within a second, kept every held record, and had shrunk to 32 MiB 20 s later (measured, in one run).
 - **The new lists of spared records.** The real 0.5.0 purged by one after a restore, and kept the later records.
-- **By reading alone:** the log's end of a loan, the frames' echo, the pauses during moves, the replicas for a quiet newcomer, and the search for old restarts.
+- **By reading alone:** the backup's CRC and lent bodies, the fresh list of untaken signals, the frames' echo, the pauses during moves, the replicas for a quiet newcomer, and the search for old restarts.
 - **Installed copies.** The tutorial ran from the unpacked Debian package, with each SDK installed outside the checkout, and the checkout hidden. Each SDK ended and undid workflows that the other had begun.
+
+Reading the log's end of a loan missed a bug: idle dispatchers make no heartbeats, so an unrepaid loan stayed until the next work came. Its author found that with other seeds.
 
 Three things were reasoned, and left:
 
