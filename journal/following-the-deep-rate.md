@@ -1,6 +1,6 @@
 # Following the deep rate
 
-With [tag pages](tag-pages.md) the deep job was 4.7 times as fast as on 0.5.0, but only our log had been aged with reads, and it made no passes. This entry ages both alike, says where the time goes, and follows it.
+With [tag pages](tag-pages.md) the deep job was 4.7 times as fast as on 0.5.0, but only our log had been aged with reads, and it made no passes. This entry ages both alike, says where the time goes, and follows it. [The release's figures](#the-releases-figures) come last.
 
 ## Where the time goes
 All figures in the tables are measured by `bench/deep/run.py --where closed rate`, on six cores of a 32-core virtual machine with one disk. That is the deep job's own shape, and it wasn't run on many machines.
@@ -28,7 +28,7 @@ All figures in the tables are measured by `bench/deep/run.py --where closed rate
 Three things are nearly full at once, so easing one gains little.
 
 - **The disk, by its bytes.** It does 125,000 reads a second of 5 kB, but 102,000 to 107,000 of 7 kB, and writes at most 1.4 GB/s. Fitted to those, a read costs it 5 µs and a megabyte 0.6 ms. The better closed loop has 76,000 reads and 1.0 GB a second, which is 98% (estimated).
-  A step reads 13 kB there. A head of 1.3 kB takes 5.5, since reads are of whole blocks, and the mirror reads 1.8 again. Reads of 512 bytes, and a mirror that sends from memory, would save about a fifth of the disk's time (computed). The first must know the device's sector.
+  A step reads 13 kB there. A head of 1.3 kB takes 5.5, since reads are of whole blocks, and the mirror reads 1.8 again. Reads of 512 bytes, and a mirror that sends from memory, would save about a fifth of the disk's time (computed). The first [gained nothing](#reads-by-sectors-gained-nothing).
 - **The loops,** whose profile is now flat. The kernel takes a quarter to start reads, copies take 7%, and the table's cache misses 4%.
 - **The six cores,** of which only a fifth is idle.
 
@@ -56,7 +56,7 @@ Keeping stale pages has a price. In the first seconds after a bulk load the clos
 - **I expected stale slots to explain the slow restart.** They didn't.
 
 ## The comparison
-[The manual](../docs/performance.md#a-deep-log) has the table. It is from before the leader's wait, and with the thread that starts reads. In the first two runs, our closed loop came after 19 s of such load that 0.5.0's didn't get.
+[Its table](#a-regression-that-was-none) is below. It is from before the leader's wait, and with the thread that starts reads. In the first two runs, our closed loop came after 19 s of such load that 0.5.0's didn't get.
 
 | | times 0.5.0's, in the two quiet pairs | aim |
 | --- | --- | --- |
@@ -85,7 +85,7 @@ Each ran once on four busy cores, so only the counts mean anything. No answer wa
 | 200 shards behind six relays, 40,000 shipments | 1.2 | 3.2. Just after a fault it was 13 to 22, with only 200 pages for a shard, and before the leader's wait. |
 | 3,000 workflows in TypeScript and in Python, woken seven times | | 1.3 to 3.4 for a wake |
 
-Those workflows moved in step, so their records shared blocks, and 0.5.0 took only 0.5 to 1.8 reads for a wake. Pages gain nothing on such a log. The deep rates at 2% and 30%, through the SDKs, and on 32 cores have no timed figures with pages.
+Those workflows moved in step, so their records shared blocks, and 0.5.0 took only 0.5 to 1.8 reads for a wake. Pages gain nothing on such a log. The deep rates through the SDKs and on 32 cores have no timed figures with pages.
 
 ## How it meets the rest
 None of this changes what a page says or a file's format. Healing is an ordinary fill, so trims, holds and erasures meet it as they do any other. It charges no quota, and takes its time from the background's share. Late attempts, restores and upgrades don't meet it.
@@ -100,7 +100,7 @@ Two loads pay for pages and get nothing back: appends that nothing reads (0.4 ti
 Skipping births while a loop is busy was rejected by reasoning, and not measured. The second load reads its tags cold, so its fetches would make the same pages. And after the first, a log would have no pages at all.
 
 **The best plan is to begin a page only at a tag's fourth record,** whether by a birth or by a fetch, and then to make it whole with three reads. The young tags would run as they do with `storage.live=0`, at 0.9 times.
-In the deep job a shipment would pay those three reads and about three more for its early steps, or 0.3 a step, and write a tenth less (computed). That is a fifth more reads where the deep rate only just meets its aim, so both must be timed before it goes in. It doesn't help appends to tags that have a page. For those, a page could stay behind once it has gained several records unread, and be healed later.
+In the deep job a shipment would pay those three reads and about three more for its early steps, or 0.3 a step, and write a tenth less (computed). That is a fifth more reads where the deep rate only just meets its aim, so [it wasn't built](#why-young-tags-still-get-pages). It doesn't help appends to tags that have a page. For those, a page could stay behind once it has gained several records unread, and be healed later.
 
 ## A regression that was none
 9476ba63 ran by turns with 0.5.0. Its closed loop did 22,000 to 33,000 steps/s, where an earlier build had done 41,000 and 53,000 after 19 s more of load. The search for a deep rate only descended from there, so it stopped at 1.6 to 2.4 times 0.5.0's.
@@ -152,9 +152,56 @@ The commit "Read a tag page by sectors where the disk allows it" has the code an
 ## Why young tags still get pages
 The plan to begin a page at the fourth record wasn't built. All of this is reasoned, apart from the profile.
 
-- **It costs the deep job reads, and reads are its limit.** It adds a fifth (computed above), where the deep rate has less than that to spare.
+- **It costs the deep job reads, and reads are its limit.** It adds a fifth (computed above), and the first search that climbed found a deep rate of only 3.1 times 0.5.0's.
 - **It only puts the cost off.** Shipments have 20 records, so the load of young tags is the first minute of any held load. From the fourth record on, each step would pay as it does now.
 - **It needs a count for each young tag,** which a restart loses. Those tags' first resumes would then be cold.
 - **No single part of the cost is large.** With 700,000 held shipments on six busy cores, copies took 9% of storage's CPU, the table's cache misses 6%, and the allocator 5% (measured once).
 
 Leaving a page behind after a few unread appends would speed a bulk load up. But a resume after it would read each record from the log, which is what pages are for.
+
+## The release's figures
+d7bd45cf ran by turns with 0.5.0, with the seeds 231 to 233 and the search that climbs. [Performance](../docs/performance.md#a-deep-log) has every run. No answer was wrong.
+In the order of the runs, the machine waited 0.6, 91, 60, 26, 0.4 and 0.7 CPU-seconds for its host, so only the third pair was quiet on both sides.
+
+| times 0.5.0's | by the medians | each pair | aim |
+| --- | --- | --- | --- |
+| **deep rate** | **4.3** | 1.9; 5.7; 4.3 | 3: met by the medians, and missed in one pair. Then 5: missed. |
+| with 2% of resumes | 2.3 | 0.5; 3.8; 2.6 | |
+| with 30% | 5.8 | 4.1; 5.8; 4.4 | |
+| closed loop, just after the ageing | 0.9 | 0.9; 1.6; 1.0 | 3: missed |
+| closed loop, later | 2.0 | 0.9; 3.8; 2.1 | 3: missed |
+| wakes | 6.7 | 3.3; 23; 6.5 | 8: missed |
+| herd | 8.2 | 3.5; 25; 12 | 5: met by the medians |
+| the ageing | 0.4 | 0.5; 0.4; 0.4 | |
+
+**The ratio is less sure than our own rate.** 0.5.0's deep rate was 17,608 and 11,304 in its two quiet runs, and about 13,800 in the three before. Our median is 2.8 times its best run, and 3.5 times those three.
+A trial of 8 s may also meet a pass or miss it. Passes wrote 0.2 to 0.9 kB a step in our trials that counted, and 0 to 2.8 in 0.5.0's. And a search that climbs ends later than one that descends, when more pages have been filled.
+
+### Where the time goes now
+These are of the third pair (measured). The deep rate is an open loop, which spends spare time on smaller batches.
+
+| for one step | closed loop, later | 0.5.0's | at the deep rate | 0.5.0's |
+| --- | --- | --- | --- | --- |
+| steps a second | 67,311 | 32,665 | 48,918 | 11,304 |
+| storage computes, in µs | 32 | 58 | 41 | 125 |
+| its kernel | 13 | 34 | 19 | 107 |
+| engines | 8 | 20 | 11 | 67 |
+| sequencers | 5 | 18 | 12 | 65 |
+| the load | 6 | 12 | 10 | 30 |
+| idle cores | 23 | 40 | 33 | 148 |
+| storage's loops run; wait for a core | 38; 1 | 80; 5 | 54; 3 | 191; 30 |
+| the busiest loop | 96% | 88% | 95% | 69% |
+| reads of pages + log + index | 1.14 + 0.01 + 0.10 | 0 + 1.40 + 0.82 | 1.19 + 0.08 + 0.10 | 0 + 3.88 + 0.87 |
+| kB written to pages + held files | 3.4 + 0 | 0 + 0.8 | 3.5 + 0.3 | 0 + 2.8 |
+| the disk's reads a second; its MB | 84,000; 1,102 | 73,000; 714 | 67,000; 873 | 52,000; 886 |
+| a disk read's mean time, in ms | 2.1 | 0.4 | 1.1 | 0.4 |
+| an append's median; p99, in ms | 23; 42 | 8; 15 | 16; 49 | 13; 19 |
+| a cold resume's, in the worst slice | | | 5; 41 | 13; 34 |
+
+### What still stands in the way
+The disk does 125,000 bare reads a second, so the limits are still 133,000 steps, and 115,000 with resumes (computed). We are 2.0 and 2.4 times away.
+
+1. **The disk's reads, beside its writes.** At 84,000 a second they already take 2.1 ms, five times as long as under 0.5.0. Fewer bytes read didn't help, so the next things to try are fewer bytes written, with smaller heads, and fewer reads. Of a step's 1.25 reads, 0.94 are needed, about 0.08 are the cleaner's, and 0.10 the index's.
+2. **Three loops on six cores.** They allow 79,000 steps a second at 38 µs each (computed), while a quarter of the cores' time is idle. Easing them alone gained nothing, so the two must go together.
+3. **Passes.** The closed loop lost about a seventh in the seconds in which one began. They are probably what fails the next higher rate, but no trace has shown that.
+4. **A bulk load,** which leaves pages and their copies behind, and young tags, which pay for pages early.
