@@ -829,3 +829,8 @@ A model that wrote none of those three changes read them, and agrees. It also re
 | `WhileStorageIsSlow...` | The verdict above holds. Neither scene concerns an answer, only who waits. |
 | `CostlyPasses.TakeOnlyTheStretch...` | Easier, as it says. Nothing bounds the room that is freed when the oldest tags are released first, which is the usual order. The story still demands that all is freed once all are released. |
 | `test_deep_job.py` | Looser. The deep rate need only be below every rate that failed, which the search ensures by itself. Two new tests of the search give it real bounds. |
+
+## A promotion that raced a kill
+`test_a_handover_and_the_way_back_lose_nothing` killed a standby, and repeated `promote` until it was refused. On a busy machine the cluster then once said that it had stopped for a handover. The first `promote` must have come before the process had ended (reasoned), and it rightly asked the old site to stop.
+The test now waits for the process, and expects the very first `promote` to be refused, which is stricter.
+A model that didn't write the change has checked it.

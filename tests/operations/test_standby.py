@@ -56,8 +56,10 @@ class Standby(OperatorCase):
     def test_a_handover_and_the_way_back_lose_nothing(self) -> None:
         other = self.scratch / "other"
         self.assertIn("has a cluster's data", self.refusal("standby", self.place))
-        self.stand_by(other, *SMALL, "--storage=4", f"--set=backup.url={self.place}").kill()
-        eventually("it has ended", lambda: "isn't running" in self.at(other, "promote", self.place).stderr)
+        killed = self.stand_by(other, *SMALL, "--storage=4", f"--set=backup.url={self.place}")
+        killed.kill()
+        killed.wait(PATIENCE_S)
+        self.assertIn("isn't running", self.at(other, "promote", self.place).stderr)
         refused = subprocess.run(
             [METALOG, "node", "--config", other / "cluster.toml", "--name", "storage0"],
             capture_output=True,
