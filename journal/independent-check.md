@@ -427,3 +427,29 @@ It already had batches of jobs, limits with loans, versions, points of the backu
 | deploys | Each start of a function's process is of old or patched code. All runs take the recorded path, and the new path's step is called only on it. |
 | loans | Steps between floods are shorter, so more calls get loans. |
 | standby | At the end it is promoted by force, and judged as a restore. |
+
+### The final runs
+They ran on 1ed9c40f, whose servers and SDKs are those of 4943affd. Each had 25 s of faults, and up to 14 shared 16 cores beside other tests, at a load average of about 200. So the load on each cluster was light.
+
+| shape | seeds | runs | clean | faults | calls |
+| --- | --- | --- | --- | --- | --- |
+| `cold` | 76000 to 76067 | 68 | 66 | | |
+| `cold`, with 2 shards | 76200 to 76215 | 16 | 15 | | |
+| both together | | 84 | 81 | 1,753 | 1,966,317 |
+| drawn | 76100 to 76115 | 16 | 16 | 374 | 114,230 |
+
+Pages answered over half of storage's fetches in 52 cold runs, and 45% of all cold runs' fetches, which include the probes' scans. The second batch was added midway to raise that count. The runs had 45 handovers, 31 forced promotions and 1,273 loans. Of 35 losses on all sequencers, the cluster went on after 33, and stopped until the true disks were back after two.
+
+**No run gave a wrong answer, lost a record or crashed a node,** and every run gave a verdict. Three raised an alarm, and their rules are unchanged, so a later batch can raise them again.
+
+| seed | alarm | cause |
+| --- | --- | --- |
+| 76032 | Ten runs of workflows took another path than the recorded one. | The recorder's rule asks too much. Old code replayed two patched histories, called no step and appended nothing, which is what the manual promises. The rule should count only a run that does something new. |
+| 76208 | A restored workflow hadn't ended after 80 s. | The recorder's wait is too short. The history had over seven failed calls, so calls were up to a minute apart, and the mock bank failed the one that came after 48 s. |
+| 76040 | A minute after a restore to a point about five minutes old, a schedule for every second was still 141 s overdue. | **Not settled.** It had made up at least 145 s, so it was probably only slow on those cores (reasoned). A local cluster made up 40 times in 0.9 s after an outage (measured once), and a further run of that seed was clean. |
+
+No run needed the restart of a leader for a replaced node, or the release of the benchmark's tags. In one drawn run a retention overtook the auditor, so 29 tags and its workflows' results weren't judged.
+
+Before the last fixes, runs on several builds raised two more false alarms, in seeds 73100 and 73302. [Their rules have changed](changed-fault-tests.md#the-recorder-before-the-last-check). Six upgrades from 0.5.0 were clean then, and none ran on the final code.
+
+The promises that the list marks `[no]` weren't checked here. Nor were S3, workflows in TypeScript, or a limit whose functions get killed.
