@@ -105,3 +105,17 @@ Three things were reasoned, and left:
 - The search for old restarts believes a tag that says it is a copy. So a tenant that has written such records before an `upgrade finalize` can have another tenant's erasure refused. The error names the false copy, and an operator can erase that.
 - That search stops at the first list that it can't append to, as for a tenant that is over its quota. The command then fails and says so.
 - If an outage begins between two steps of one branch, a cancel during it doesn't interrupt another branch's plain sleep that runs out meanwhile. A crash during a step has always had that effect. `cancellable=True` on the sleep prevents both.
+
+### The cases that CI leaves out, on 4943affd
+Each case had the earlier release that it names. They first ran side by side, at a load of 130 to 300 on 32 cores. Those that failed or were skipped ran up to three more times as the load fell, and never on a quiet machine.
+
+| set | cases | passed at once | passed in a later run | still fail | skipped |
+| --- | --- | --- | --- | --- | --- |
+| `covered` | 471 | 461 | 8 | 1 | 1, which needs btrfs |
+| `timed` | 98 | 86 | 11 | 1 | 0 |
+| others that need an earlier release or libfaketime | 13 | 13 | 0 | 0 | 0 |
+
+Of the 19 that passed later, six had been skipped. Twelve had missed a time or a share, and in one the script lost a race with packing. None showed a loss or a wrong answer, and load as the cause is reasoned.
+
+- `long-history-stalls` made 300 to 382 of its 400 steps within 120 s, in five runs on two builds. Release 0.5.0 made 381 in one run.
+- `forgettings-fill-the-sequencers-disks` ran out of its 400 s in all three runs, so it has no verdict. With 150 trims in place of 1,200 it passed in 39 s, against 17 s with 0.5.0 (measured, once each). That slowdown isn't traced.
