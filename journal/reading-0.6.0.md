@@ -117,5 +117,5 @@ Each case had the earlier release that it names. They first ran side by side, at
 
 Of the 19 that passed later, six had been skipped. Twelve had missed a time or a share, and in one the script lost a race with packing. None showed a loss or a wrong answer, and load as the cause is reasoned.
 
-- `long-history-stalls` made 300 to 382 of its 400 steps within 120 s, in five runs on two builds. Release 0.5.0 made 381 in one run.
+- `long-history-stalls` made 300 to 382 of its 400 steps within 120 s, in four runs on two builds, and failed a fifth too. Release 0.5.0 made 381 in one run.
 - `forgettings-fill-the-sequencers-disks` ran out of its 400 s in all three runs, so it has no verdict. With 150 trims in place of 1,200 it passed in 39 s, against 17 s with 0.5.0 (measured, once each). That slowdown isn't traced.
