@@ -119,3 +119,9 @@ Of the 19 that passed later, six had been skipped. Twelve had missed a time or a
 
 - `long-history-stalls` made 300 to 382 of its 400 steps within 120 s, in four runs on two builds, and failed a fifth too. Release 0.5.0 made 381 in one run.
 - `forgettings-fill-the-sequencers-disks` ran out of its 400 s in all three runs, so it has no verdict. With 150 trims in place of 1,200 it passed in 39 s, against 17 s with 0.5.0 (measured, once each). That slowdown isn't traced.
+
+## The simulator and the upgrades at 4943affd
+Of the seeds 52000000 to 52011999, one stalled, and none gave a wrong answer. In 52009412 an append with a further tag repeats an ID that was first used long ago. A storage node has lost a segment, and all of the log is trimmed.
+The further tag's shard answers each attempt with an earlier record's number, and the engine keeps trying until the call times out. Why it gives no final answer isn't traced.
+
+A cluster of 0.5.0 was upgraded under load, rolled back and upgraded again, once with workflows and once without, and both runs passed.
