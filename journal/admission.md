@@ -41,7 +41,7 @@ So recovery needs the window, which takes both sides.
 | How does a client learn of it? | A notice from the engine. | Its own delays, which [failed for credits](peer-health-and-credits.md#that-reasoning-was-wrong-on-a-noisy-network). Refusals alone, which would fail callers that don't retry at every burst. |
 | Which call goes first? | One that follows from an answer. Chains of calls earn that by ending. | Always: a loader that replaces each call would starve all that it has waiting. |
 | And among the others? | The oldest, until it has used half of its time. | Always the newest: such a loader would get timeouts where every call could be served. |
-| Who is marked? | Tenants with three quarters of the mean work, weighted by work, and [later five sixths](bugs/security.md#more-engines-bought-a-tenant-half-as-much-again). | The plain mean, which many small tenants pull down. The largest, which is chance among equals. Grants from storage, which need a message to each engine. |
+| Who is marked? | Tenants with three quarters of the mean work, weighted by work, and [later five sixths](bugs/security/more-engines-bought-a-tenant-half-as-much-again.md). | The plain mean, which many small tenants pull down. The largest, which is chance among equals. Grants from storage, which need a message to each engine. |
 | When is a client told? | When an eighth of its requests queue, and one for long. | At any long wait: one hot shard would slow all of a host's calls. |
 
 ## Wrong guesses

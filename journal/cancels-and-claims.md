@@ -56,7 +56,7 @@ After that, 5,000 sagas kept their books through 397 killed processes, 1,496 dou
 
 ## Keys
 The prototype put the input's sequence number into every step's key. Then a start that is repeated after a restore charges twice. Only the caller knows whether it means a repeat,
-as [the bug's story](bugs/state.md#reused-id-repeats-step-keys) shows, so it says so with `key`.
+as [the bug's story](bugs/state/reused-id-repeats-step-keys.md) shows, so it says so with `key`.
 
 ## Errors in minified code
 `instanceof` on a replayed error compared class names, which a minifier gives to other classes in the next build. A `name` field survives, but shows only on an instance, so the SDK constructs each class once.

@@ -248,11 +248,11 @@ These are as strict, or follow an intended change:
 
 Most new text in the promises and limits is stronger, or closes a name that users could forge. These places say less than before, and none of them is a fix:
 
-- An erase may take a record that is appended during its call. [No client can do better](bugs/erasures.md#sdk-erase-takes-later-record) without `upto`.
-- Exactly once through a trim takes `since` over HTTP. The exception was there before, further down, and [the bug is open](bugs/clients.md#delayed-http-append-makes-second-record).
+- An erase may take a record that is appended during its call. [No client can do better](bugs/erasures/sdk-erase-takes-later-record.md) without `upto`.
+- Exactly once through a trim takes `since` over HTTP. The exception was there before, further down, and [the bug is open](bugs/clients/delayed-http-append-makes-second-record.md).
 - A workflow's value may be a little less than 1 MiB. The old limit was never true, and its case still fails.
-- An append can be too old after less than 15 s on a rebuilt replica, or for a released tag on a full disk. That is the unfixed rest of [a bug](bugs/lifetime.md#short-delay-on-a-full-disk-fails-as-trimmed). The open case `young-append-is-called-too-old` shows it for a released tag with no full disk.
-- An HTTP page of a tag that lost nothing can be `trimmed` after a forgetting. That refusal is the price of [ending a wrong answer](bugs/records.md#paged-read-ends-early).
+- An append can be too old after less than 15 s on a rebuilt replica, or for a released tag on a full disk. That is the unfixed rest of [a bug](bugs/lifetime/short-delay-on-a-full-disk-fails-as-trimmed.md). The open case `young-append-is-called-too-old` shows it for a released tag with no full disk.
+- An HTTP page of a tag that lost nothing can be `trimmed` after a forgetting. That refusal is the price of [ending a wrong answer](bugs/records/paged-read-ends-early.md).
 
 ### The last changes, up to 9b9470b
 A model that wrote none of these changes read every change to the tests, the simulator and the checkers after 3435a21. It ran nothing. The simulator didn't change.
@@ -273,7 +273,7 @@ The audit didn't open all 71 commits of that range which change a test, and nor 
 
 | commit | test | was it as strict as the promise? | now |
 | --- | --- | --- | --- |
-| f0332d0 | The handlers' tests have one engine. | No. It hid a bug: the twin's cancel that its message describes is [a charge that lands after its refund](bugs/cancels.md#charge-lands-after-its-refund). | Two engines again, and a new test kills each in turn while a step is under way. |
+| f0332d0 | The handlers' tests have one engine. | No. It hid a bug: the twin's cancel that its message describes is [a charge that lands after its refund](bugs/cancels/charge-lands-after-its-refund.md). | Two engines again, and a new test kills each in turn while a step is under way. |
 | a89e13a | A held tag's `trimmed_before` may be below the log's. | Nearly. That is the tag's floor, and the next record must be one that may be kept. But the floor could fall again. | It may not. |
 | 39de95b, 5901b51, d9fc601 | The backups' model. | Yes. The first is stricter: it works out a forgetting from the records, where it had believed the product's entry. The second adds trims that it had missed. The third follows the manual. The model does share the class `Hold` with the product, so only the history checkers would see a fault in that. | Unchanged. |
 | 93e1c73 | `LoopsThatFallBehindInTurn` lets the delay grow. | It is narrower, and the old form fails today: one loop gets all six primaries (run). A jump of 200 ms is a silence, so each loop counts as dead, and the one before it is still on probation. No promise forbids that. | The jump is back as a second story: no shard may stop, and the primaries must spread again. The pile is left as it is. |
@@ -286,7 +286,7 @@ The audit didn't open all 71 commits of that range which change a test, and nor 
 | 58d03fb | `ItsOwnAppendIsReadWithoutAFetch` was deleted. | Yes. It tested a cache that [was taken out](engine-index.md). Promise 3 for one's own append is judged in every random run. | Unchanged. |
 | 4715e25 | A damaged loop counts as failed until it reports afresh. | Yes. It only delays a further loss, which would be beyond f, and relaxes no check. | Unchanged, and still without a story. |
 | 3cd82e6, 73c893e | Trimmed numbers may be missing beside dispatchers. | Yes, as strict as a history allows. | [Unchanged](why-the-checkers-passed.md#the-excuses). |
-| 41212c8 | A late release may stand at its tag's last record. | That lower bound is right. The upper one was too high, and passed [a release that did nothing](bugs/lifetime.md#overtaken-release-is-acknowledged-and-ignored). | It stands below any hold after its `upto`. |
+| 41212c8 | A late release may stand at its tag's last record. | That lower bound is right. The upper one was too high, and passed [a release that did nothing](bugs/lifetime/overtaken-release-is-acknowledged-and-ignored.md). | It stands below any hold after its `upto`. |
 | 9dc7972, f982b83, 772c899 | The audit's reader may be told of a trim, or get an earlier record. | No, as the third reader said. | Both are gone. The append has one date, and a second record is a breach. |
 | e6e6b71 | `links.pml` was deleted, and `outcomes.pml` rewritten. | For today's links, yes: it fails without each of eight rules. But the rules of the deleted model still serve the links in old data. No model has those now, or trims beside links. | Unchanged. Stories catch each of the four mutations of those rules (run). |
 | ecc5f6f | The grid's tests. | Yes. It only adds one. | Unchanged. |
@@ -302,11 +302,11 @@ All runs shared three cores with other work, on a machine with a load of 100 to 
 
 | test | result |
 | --- | --- |
-| The checks for a twin | [One cause is fixed](bugs/operations.md#stalled-node-admits-a-twin). `operations.identity` passed 12 of 12. It must still fail if the incumbent alone stalls for a second just as it is asked, since it is then rightly displaced. |
+| The checks for a twin | [One cause is fixed](bugs/operations/stalled-node-admits-a-twin.md). `operations.identity` passed 12 of 12. It must still fail if the incumbent alone stalls for a second just as it is asked, since it is then rightly displaced. |
 | `Scale.paused-shard` | 13 of 13 passed. A look asks each node with a timeout of 2 s, so a starved primary explains the one failure, but that isn't shown. |
 | `http.crowds` | 12 of 12 passed. |
 | `tests/outside/run.py` | Seed 31 passed three times, and 5 and 7201 once, with no refusal in the benchmark. The checker now also judges such refusals of its own appends. With root it takes a network of its own, so no other cluster can take a port. |
-| `metalog-sim` | The two open seeds were [a repeat that was told `trimmed`](bugs/lifetime.md#repeat-told-trimmed-while-record-is-kept) and [a damaged held file](bugs/lifetime.md#damaged-held-file-waits-for-the-trims-grace). Both are fixed. 10,500 seeds passed the stricter checks. |
+| `metalog-sim` | The two open seeds were [a repeat that was told `trimmed`](bugs/lifetime/repeat-told-trimmed-while-record-is-kept.md) and [a damaged held file](bugs/lifetime/damaged-held-file-waits-for-the-trims-grace.md). Both are fixed. 10,500 seeds passed the stricter checks. |
 
 ## The changes after de2ce96, up to 6892744
 A model that wrote none of them read each file in `tests`, `sim` and `checker` that lost or changed a line. These verdicts are model-made, and by reading unless they say otherwise.
@@ -316,7 +316,7 @@ A model that wrote none of them read each file in `tests`, `sim` and `checker` t
 | The audit's slow append (dde3e72) | Its date is the trim that it waited for. | As strict as the promise: the old date could precede an acknowledged trim. That this explains seed 7003002 isn't confirmed, since the seed didn't repeat. |
 | The rest of the audit, and the workload | One date for each append, fewer restarts, more holds. | Stricter. A `trimmed` append is left to the history's checker. Seeds draw other runs. |
 | The checker's past (8332161) | It may have many trims. | Looser only for records from before a partial history, and rightly. `--no-past` and whole histories are as before. |
-| The checker's other rules, and the planted histories | Dates, floors, holes, late releases and `limit=0`. | Stricter. An erasure may now explain `trimmed` for `limit=0`, which [now reads its tag](bugs/records.md#empty-page-says-more). Recorded reads never use `Follow`, so this checker doesn't judge it. |
+| The checker's other rules, and the planted histories | Dates, floors, holes, late releases and `limit=0`. | Stricter. An erasure may now explain `trimmed` for `limit=0`, which [now reads its tag](bugs/records/empty-page-says-more.md). Recorded reads never use `Follow`, so this checker doesn't judge it. |
 | The second checker's excuse for forgettings | It covers the SDKs and waits, but an unused tag only after 30 s. | The wider reach follows the open case `old-forgetting-stops-a-reader`. But it was weaker without need: the error could name a point that no trim had (run). It must name a trim's again. |
 | The rest of the second checker | Refusals, late attempts and slow readers. | Stricter. Of three runs, seed 5 breached "a trim frees its IDs": an ID was refused for good 3 s after the trim that followed its release. The cause isn't known. |
 | `test_workflow_property.py` | `gather` stands in for a `TaskGroup` that may compensate. | Narrower, and needed: an abort is another program. That is 12 of the 14 default seeds with a group (counted). They gain trials with a real one in Python alone. |
@@ -338,7 +338,7 @@ A model that wrote none of them read each test that they changed. These verdicts
 | test | change | verdict |
 | --- | --- | --- |
 | The case `patched-step-lands-after-old-codes-refund` | New code comes back when the step ends. | The old one was wrong: once the step is recorded, old code alone can't finish. It still fails without the fix (run). But it lets old code halt where no step is under way, which the case `cancel-in-a-rollback-halts` now forbids. |
-| `changed_code.json` | A `begun/` stands between the patch and its step. | The old one was right, and the new one is weaker. A patch was recorded together with its step, and no longer is. That [gives a wrong answer](bugs/workflows.md#patch-outlives-old-codes-step), whose case now asks for the old behaviour. |
+| `changed_code.json` | A `begun/` stands between the patch and its step. | The old one was right, and the new one is weaker. A patch was recorded together with its step, and no longer is. That [gives a wrong answer](bugs/workflows/patch-outlives-old-codes-step.md), whose case now asks for the old behaviour. |
 | `AStartThatMayNotRead…` and `workflow_starts.json` | A repeated start gives false, and not `forbidden`. | The old ones fixed a needless refusal in place. Stricter: both also check that nothing was appended. |
 | `AStartKeepsTheDoubt…` | Its refusal comes once, with three codes. | Stricter. No read follows a conflict any more. The later failure says `not_applied`, so the doubt can only be the first one's. |
 | `node_busy_tags.js`, and `AnErasedWorkflowIsReleased…` | Signals overtake `append` too, and 100 stand for one. | Stricter. |
@@ -362,7 +362,7 @@ A model that didn't write it read the test that it changed. This verdict is mode
 | test | change | verdict |
 | --- | --- | --- |
 | `node_compensations.js` | `try { await first() } finally { await probe() }`, after a caught error, now asks that the step is called. | The old one asked for the very behaviour that the known issues listed as a bug, so it was wrong. The new one is as strict: both ask for one exact outcome. The old one also showed that an earlier error doesn't spare later steps, and other shapes still do. |
-| The same | Three more shapes are spared, and three are not. One of the first is skipped for ES2016. | They only add. The skip hides a part of the bug that remains, which [its story](bugs/cancels.md#cancel-stops-a-finally-block) admits. No shape has a step that is still pending when its block ends, and [that goes wrong](bugs/cancels.md#race-in-finally-holds-the-result). |
+| The same | Three more shapes are spared, and three are not. One of the first is skipped for ES2016. | They only add. The skip hides a part of the bug that remains, which [its story](bugs/cancels/cancel-stops-a-finally-block.md) admits. No shape has a step that is still pending when its block ends, and [that goes wrong](bugs/cancels/race-in-finally-holds-the-result.md). |
 
 ## Three changes to storage (0c2ce99f, 09457047, a440e2f0)
 A model that wrote none of them read each test that they changed. These verdicts are model-made, and by reading.
@@ -380,7 +380,7 @@ A model that didn't write it read the test that it changed. This verdict is mode
 
 | test | change | verdict |
 | --- | --- | --- |
-| `tests/backup/true_log.cc` | A record that was erased after the cut could be restored either way. Now it must be erased if the manifest lists that erasure, and whole if not. | The old one was wrong: it allowed the half-erased tag. The new one is stricter in all three checks, and no limit, workload or seed changed. It takes only the number of erasures from the manifest, and their content from the cluster, so a wrong list fails, and so does a short one if data is missing. Like the old one, it allows [an erasure without the appends before it](bugs/backups.md#restore-has-an-erasure-without-the-append-before-it). |
+| `tests/backup/true_log.cc` | A record that was erased after the cut could be restored either way. Now it must be erased if the manifest lists that erasure, and whole if not. | The old one was wrong: it allowed the half-erased tag. The new one is stricter in all three checks, and no limit, workload or seed changed. It takes only the number of erasures from the manifest, and their content from the cluster, so a wrong list fails, and so does a short one if data is missing. Like the old one, it allows [an erasure without the appends before it](bugs/backups/restore-has-an-erasure-without-the-append-before-it.md). |
 | `expected-failures` | `erasure-during-a-backup-is-half-restored` leaves. | Its script is unchanged. |
 
 ## Plain results and a relay's case (05eeb3a8, 3336a9e7)
@@ -405,7 +405,7 @@ A model that wrote none of them read each test that they changed. These verdicts
 | `tests/cases/kit/workflows.py` | The balancer passes on each `Metalog-` header. | Needed, and more like a real proxy. Otherwise each failed run of over a second would look like a repeat, and cases of overlapping runs could pass for that reason alone. |
 | `repeating-proxy-lets-the-refund-overtake-the-charge` | It gains `--patient`. | As strict: without the flag its timing and verdict are the same. The variant passes (run). |
 | `erased-workflow-with-many-signals-stays-held` | It gains `--slow`. | As strict: the new delay is for a step that only that variant makes. `--busy` passes (run). |
-| `test_dispatched.py` and the dispatcher's rig | They note one more header, and gain two fates. | They only add. No test asked what a cancel does after a cold start, and [that goes wrong](bugs/cancels.md#cold-start-charges-after-the-cancel). |
+| `test_dispatched.py` and the dispatcher's rig | They note one more header, and gain two fates. | They only add. No test asked what a cancel does after a cold start, and [that goes wrong](bugs/cancels/cold-start-charges-after-the-cancel.md). |
 | `expected-failures` | Five cases leave, and one joins. | The five ask what they asked before. |
 
 ## Spared handlers (bbcfc74b)
@@ -420,10 +420,10 @@ A model that wrote none of them read each test that they changed, and ran it wit
 
 | test | change | verdict |
 | --- | --- | --- |
-| `test_a_failed_group_awaits_a_locks_holder_outside` | It demanded the wait and the refund. Its successor demands that the group doesn't wait, with the holder outside or in the background. | Weaker, and the old one was right about the refund. This undoes a fix that [made queued charges](bugs/workflows.md#failed-group-waits-while-others-charge), and isn't a repair of the test. The demand moved to an expected failure, for [the bug that is open again](bugs/cancels.md#failed-group-drops-a-refund-behind-an-outsider). The successor fails before and passes after. It only looks for the apology, so a stray charge or a missing result would pass. |
+| `test_a_failed_group_awaits_a_locks_holder_outside` | It demanded the wait and the refund. Its successor demands that the group doesn't wait, with the holder outside or in the background. | Weaker, and the old one was right about the refund. This undoes a fix that [made queued charges](bugs/workflows/failed-group-waits-while-others-charge.md), and isn't a repair of the test. The demand moved to an expected failure, for [the bug that is open again](bugs/cancels/failed-group-drops-a-refund-behind-an-outsider.md). The successor fails before and passes after. It only looks for the apology, so a stray charge or a missing result would pass. |
 | The story `behind_a_wait` | It gains `background`. | As strict: the other variants do what they did. |
-| `node_workflows.js` | `dropping` passes more arguments, and takes a callback. Nine tests join. | As strict: no test was removed, and no check or limit changed. Eight of the new ones fail before, and all pass after. Those of a dropped loop demand what [loses a second refund](bugs/cancels.md#typescript-dropped-branch-loses-its-second-refund). |
-| `node_compensations.js` | Four texts join. | It only adds. Three fail before, and all pass after. None has [its race in a helper](bugs/clients.md#typescript-deadline-in-a-helper-stops-nothing). |
+| `node_workflows.js` | `dropping` passes more arguments, and takes a callback. Nine tests join. | As strict: no test was removed, and no check or limit changed. Eight of the new ones fail before, and all pass after. Those of a dropped loop demand what [loses a second refund](bugs/cancels/typescript-dropped-branch-loses-its-second-refund.md). |
+| `node_compensations.js` | Four texts join. | It only adds. Three fail before, and all pass after. None has [its race in a helper](bugs/clients/typescript-deadline-in-a-helper-stops-nothing.md). |
 
 ## A storage node that is restored late (c0b8688d)
 A model that didn't write it read the case that it changed, and ran it. This verdict is model-made.
@@ -617,11 +617,11 @@ A model that wrote none of these changes read them.
 | `CutOffFromAFunction.*` | No partition may move, and all workflows must end during the fault. | Stricter. |
 | `firm_replays` | A replay's void tail begins at the first timeout among its last polls. | Looser, as the fix requires. |
 | `test_a_tag_that_has_lost_records...` | It accepts either of two messages. | Weaker. |
-| Three stories of `ObjectLosses` | They used only an engine that had seen the queue's value. | Weaker, and that [hid a bug](bugs/state.md#deleted-queue-redelivers-through-a-second-engine). Two use the second engine again, with 10 s for a take that now waits 6 s. |
+| Three stories of `ObjectLosses` | They used only an engine that had seen the queue's value. | Weaker, and that [hid a bug](bugs/state/deleted-queue-redelivers-through-a-second-engine.md). Two use the second engine again, with 10 s for a take that now waits 6 s. |
 
 ## A backlog that is over its quota (e4c3fd2d, 7cc69abe)
 `first-dead-letter-stops-a-full-queue` needs a tenant whose backlog is 8% over its quota. Its finder made that by putting jobs past the quota, and that step now fails as `disk_full`.
-The refusal is meant: [jobs that used the reserve](bugs/state.md#producers-fill-a-queue-past-all-takes) left no room for any take, so they get none of it now.
+The refusal is meant: [jobs that used the reserve](bugs/state/producers-fill-a-queue-past-all-takes.md) left no room for any take, so they get none of it now.
 
 The case was first changed to a smaller backlog, with a held note that took the tenant over its quota. That still showed the bug on 0.4.0, but the backlog alone was no longer over the quota.
 It now has the finder's 75 jobs again, and lowers the quota once they are put. From there on it is the finder's script. It fails on 0.4.0, with 2 jobs of 75 settled, and passes now.
@@ -631,7 +631,7 @@ A model that wrote none of these changes read them.
 
 | test | change | verdict |
 | --- | --- | --- |
-| The checker's `--finalized-at`, and `load.py` | A hold from before the finalizing may keep its tag's earlier give-ups. | Looser, but only in an upgrade from 0.4.0, and only below the give-up's point. It excuses [that release's own bug](bugs/lifetime.md#old-give-up-cuts-a-new-hold). |
+| The checker's `--finalized-at`, and `load.py` | A hold from before the finalizing may keep its tag's earlier give-ups. | Looser, but only in an upgrade from 0.4.0, and only below the give-up's point. It excuses [that release's own bug](bugs/lifetime/old-give-up-cuts-a-new-hold.md). |
 | The history's recorder | An erasure that is surely refused counts as not applied. | Stricter. |
 | The simulator's disk | A test may have a bad sector end when it is overwritten. | As strict, since that is off by default. |
 | `Links.AnOverloadedShardRefusesOneAtOnce` | It is now one of two, and the other has a quiet tenant. | As strict. |
@@ -647,7 +647,7 @@ A model that wrote none of these changes read them.
 | The new cases | Each equals its finder's script. | As strict. |
 
 ## Stories that came back
-A further model found that two changes had dropped checks. The wider `AnIdThatAFurtherTagHadYetToCopy` had lost the plain trim without a restart, and the window's last 100 ms. And 890af337 had deleted two stories of `Releases` that still held in part or whole. All are back, but for the half that is [an open bug](bugs/records.md#repeat-kept-by-a-further-tag-is-told-conflict).
+A further model found that two changes had dropped checks. The wider `AnIdThatAFurtherTagHadYetToCopy` had lost the plain trim without a restart, and the window's last 100 ms. And 890af337 had deleted two stories of `Releases` that still held in part or whole. All are back, but for the half that is [an open bug](bugs/records/repeat-kept-by-a-further-tag-is-told-conflict.md).
 
 ## The panel of witnesses
 

@@ -18,7 +18,7 @@ Each such ID is a marker of about 30 bytes, in a space of the index that only ag
 | The first use appends an empty record to a held tag, whose number dates the call. | Built as a prototype in Python. The three cases passed. It took about 120 bytes an ID, and an `apply` took 2.4 ms in place of 1.5. Each SDK needs it, tokens need rights to that tag, and a plain append bypasses it. |
 | Whoever gives records up first appends their IDs to a second held tag. | Rejected on paper. A full disk then either blocks the release or loses the IDs. Every new operation needs a read of that tag, and every run one for each signal. The tag must be released by someone after its workflow or key has gone, and be erased with it. |
 | The held file keeps the IDs of what a tag gives up. | Rejected on paper. A pass would have to read records that it now skips, and needs room at the moment when a release is meant to make some. It covers neither an ended workflow nor a forgotten one. |
-| Keys give up only records that are a day old. | A counter filled a quota of 2 MiB after 11,777 operations when [that was tried](bugs/state.md#kept-key-counts-a-repeat-after-a-trim). |
+| Keys give up only records that are a day old. | A counter filled a quota of 2 MiB after 11,777 operations when [that was tried](bugs/state/kept-key-counts-a-repeat-after-a-trim.md). |
 | Markers in the shard's own space, under derived keys. | Rejected on paper. A forgetting drops whole parts of the index unread, and could no longer do so. The parts' counts wouldn't tell when a rewrite pays. |
 | **Markers in a space of their own.** | Chosen. The index needed no change, since it takes an ID for a tag that is forgotten by age. It covers every SDK, old ones too, and HTTP. |
 
@@ -59,14 +59,14 @@ The engine must answer a late attempt and a new call alike, but the common answe
 The same holds for a `put`. An append with a condition on a record is spared, since that can't hold twice. So are signals, starts and operations, whose IDs now last a day.
 
 ## A repeat whose condition fails
-A further tag's hold can keep a record after its home tag has dropped the ID. [Two earlier fixes](bugs/records.md#repeat-kept-by-a-further-tag-is-told-conflict) sent the record's links to find that out, and bred four bugs.
+A further tag's hold can keep a record after its home tag has dropped the ID. [Two earlier fixes](bugs/records/repeat-kept-by-a-further-tag-is-told-conflict.md) sent the record's links to find that out, and bred four bugs.
 A prototype read the further tags at the number of the home tag's last record. That misses a booking which any later record follows, and waited for a dead shard until its timeout.
 
 Now the engine asks each further tag's primary, with the home tag and the ID and no data. It first returns its credit. After a second without an answer it says `conflict`, with the outcome `unknown`.
 
 ## Whether a trimmed tag was a workflow's
 Two answers depend on that: whether a plain signal comes too late, and whether `context.start` may say that the ID had run. An input left a marker for it, but only in a cluster that had never forgotten a tag.
-Now every input and every result does. Where a forgetting has taken even that, `context.start` raises `StartInDoubt`. Making it exact [was tried, and gave wrong answers](bugs/workflows.md#inner-start-after-a-forgetting-does-nothing).
+Now every input and every result does. Where a forgetting has taken even that, `context.start` raises `StartInDoubt`. Making it exact [was tried, and gave wrong answers](bugs/workflows/inner-start-after-a-forgetting-does-nothing.md).
 
 ## The rules in detail, as of 0.6.0
 

@@ -22,7 +22,7 @@ One old replica and one removed node gave that consent, and on real processes th
 
 Two candidates get the last consent at the same moment, and split the vote. When each new term asked again, a simulated pair had no leader a second after an excuse. So a candidate keeps its consent until it leads or follows.
 
-An empty loop counts while the log has no record. Otherwise a new cluster that is killed before its loops have saved their anchors would need an operator. It also counts if [the metalog has never used it](bugs/operations.md#added-node-keeps-a-lone-sequencer-from-leading).
+An empty loop counts while the log has no record. Otherwise a new cluster that is killed before its loops have saved their anchors would need an operator. It also counts if [the metalog has never used it](bugs/operations/added-node-keeps-a-lone-sequencer-from-leading.md).
 
 `models/consent.pml` searches every order of a replacement, a growth and old or emptied disks. It fails with f+1 in place of all, if empty loops count, or if an excuse is stored.
 

@@ -14,10 +14,10 @@
 - **Trims.** A failed workflow isn't held, and its copy is. So with a retention, the usual case is that the pointer has gone. The search then tries the default IDs, `~2`, `~3` and so on. That missed a copy with a `new_id`.
 - **Forgeries.** Anyone who may append can write both records. A copy's mark must be younger than the pointer, and the search stops at a tag's own mark, so no two tags can block each other. It gives up after 256 reads.
 - **A shard that is down.** An erasure of a trimmed or restarted tag now needs the shard of its possible copy too.
-- **Races.** A restart that had read the history before an erasure could append its copy after it. [A held list of restarts](bugs/erasures.md#erasure-misses-a-restarts-copy) ends both gaps.
+- **Races.** A restart that had read the history before an erasure could append its copy after it. [A held list of restarts](bugs/erasures/erasure-misses-a-restarts-copy.md) ends both gaps.
 
 ## Old self-run workflows
-SDKs before 0.5.0 wrote no note for a workflow that they ran themselves, so only a walk of the held tags finds it. That [took 5 to 10 s for a million tags](bugs/workflows.md#lists-miss-an-old-self-run-workflow), and was left out past 16,000. `cancel_all` then missed such workflows in silence.
+SDKs before 0.5.0 wrote no note for a workflow that they ran themselves, so only a walk of the held tags finds it. That [took 5 to 10 s for a million tags](bugs/workflows/lists-miss-an-old-self-run-workflow.md), and was left out past 16,000. `cancel_all` then missed such workflows in silence.
 
 | option | result |
 | --- | --- |

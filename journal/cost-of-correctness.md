@@ -34,7 +34,7 @@ All three runs, in their order.
 The host grew quieter from the first pair to the last, which explains much of each range. In every pair the new build took more CPU a step at the peak, with tokens and with holds, and scanned more slowly.
 No profile was taken, so the causes are guesses: SHA-256 of each tag in the engines, and credit for a scan's small fetches.
 
-Not in these rows is a cluster from before 0.3.0, which keeps its old hash of tags. There the first append to a cold tag [reads the disk](bugs/upgrades.md#upgraded-cluster-times-out-appends-to-cold-tags).
+Not in these rows is a cluster from before 0.3.0, which keeps its old hash of tags. There the first append to a cold tag [reads the disk](bugs/upgrades/upgraded-cluster-times-out-appends-to-cold-tags.md).
 
 ## After more fixes
 The same runs, with a4a6fed against 6892744, on a quieter host.
@@ -81,7 +81,7 @@ Workflows paid much more. This is `bench/peers/workflows.py --only metalog --sec
 | the functions' CPU, µs a workflow | 237, 242, 225 | 455, 438, 415 | +85% |
 | the servers' CPU | 110, 111, 108 | 147, 138, 134 | +25% |
 
-No profile was taken. The likeliest cause is [the stack that TypeScript now notes for each step](bugs/cancels.md#cancel-stops-a-finally-block), which its author measured at about 35 µs. Restate wasn't run again.
+No profile was taken. The likeliest cause is [the stack that TypeScript now notes for each step](bugs/cancels/cancel-stops-a-finally-block.md), which its author measured at about 35 µs. Restate wasn't run again.
 
 ## The last fixes
 Those of holds, rebuilds, restores and long pauses, by the same method. Tokens and workflows weren't timed again.
@@ -93,4 +93,4 @@ Those of holds, rebuilds, restores and long pauses, by the same method. Tokens a
 | holds, M steps/s | 0.86, 0.87, 0.90 | 0.82, 0.78, 0.82 | −5% |
 | its CPU | 17.8, 17.4, 17.1 | 18.6, 19.2, 18.5 | +7% |
 
-No answer was wrong. No profile was taken. The likeliest cause is [the search for what a release can have taken](bugs/lifetime.md#release-refuses-an-id-that-was-given-up-before).
+No answer was wrong. No profile was taken. The likeliest cause is [the search for what a release can have taken](bugs/lifetime/release-refuses-an-id-that-was-given-up-before.md).

@@ -5,8 +5,8 @@ A partition has the workflows of every function. So while engines miss different
 
 | way | what came of it |
 | --- | --- |
-| The engine gives up its seat. | Built. Two such engines [stepped down in turn](bugs/dispatcher.md#two-cut-off-engines-keep-calling-a-healthy-function-twice), and each move repeated the running steps of healthy functions. |
-| It gives way only to one that misses fewer. | Built. [Workflows stalled](bugs/dispatcher.md#engines-that-each-miss-a-function-keep-its-workflows), and [dead functions spoiled the comparison](bugs/dispatcher.md#dead-function-keeps-a-cut-off-engine-in-place). |
+| The engine gives up its seat. | Built. Two such engines [stepped down in turn](bugs/dispatcher/two-cut-off-engines-keep-calling-a-healthy-function-twice.md), and each move repeated the running steps of healthy functions. |
+| It gives way only to one that misses fewer. | Built. [Workflows stalled](bugs/dispatcher/engines-that-each-miss-a-function-keep-its-workflows.md), and [dead functions spoiled the comparison](bugs/dispatcher/dead-function-keeps-a-cut-off-engine-in-place.md). |
 | An owner for each partition and function. | Not built. Each would load the whole table, and an engine that stands by has no places. |
 | Only the call moves. | Chosen. It replaces the first two. |
 

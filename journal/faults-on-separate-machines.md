@@ -84,7 +84,7 @@ tests/faults/random_faults.py --seconds 150 --sequencers 5 --storage 5 --engines
 | `outside` | 52 | 160,773 | 5,574,734 | **failed**, with one breach of "a trim frees its IDs" |
 | `random_faults` | 34 | 902,904 | 200,650 | passed, with 34 backups, of which 2 were restored |
 
-The breach is [an open bug](bugs/operations.md#restart-refuses-a-given-up-id). A tag gave a record up and was released, and a trim freed the record's ID. All nodes were killed 8 s later, and then an append with
+The breach is [an open bug](bugs/operations/restart-refuses-a-given-up-id.md). A tag gave a record up and was released, and a trim freed the record's ID. All nodes were killed 8 s later, and then an append with
 that ID was refused as `trimmed`. No record was lost or doubled. A script with those steps got the same refusal after a restart, and none before it. The run wasn't repeated.
 It reported all 22 breaches that it planted, and the benchmark's 5,524,918 steps had no wrong answer and no error.
 

@@ -49,11 +49,11 @@ Models that had written none of the fixes tried them on real processes, and foun
 - **A cancel that comes sooner loses a refund somewhere.** Two fixes for hangs, of an idle asyncio worker and of a polling loop, each bred wrong effects, and were taken back.
 - **A story can pass for the wrong reason.** That of the left-out host passed without its fix, because its node started too early to meet the bug.
 
-Three later fixes were taken back, since testers showed that each was worse than its bug: [telling a loop of its cancel](bugs/cancels.md#cancel-never-reaches-a-polling-loop) lost a refund,
-[a shelf for far-off jobs](bugs/security.md#one-delayed-job-fills-a-tenants-quota) lost jobs, and [refilling a healthy node](bugs/disks.md#grown-cluster-never-rebuilds-a-dead-node) let one fault stop appends. Each had added a mechanism to cure a stall, and had passed its own tests.
-Three more followed. [Hooks for forks from C](bugs/cancels.md#subprocess-beside-handshakes-aborts-the-program) aborted the parent, [a cancel's count across checkpoints](bugs/cancels.md#carried-chain-stops-a-paced-batch-without-its-refund) lost a refund, and [deleting jobs by a trimmed tag's number](bugs/security.md#signal-token-deletes-untaken-jobs) lost jobs.
+Three later fixes were taken back, since testers showed that each was worse than its bug: [telling a loop of its cancel](bugs/cancels/cancel-never-reaches-a-polling-loop.md) lost a refund,
+[a shelf for far-off jobs](bugs/security/one-delayed-job-fills-a-tenants-quota.md) lost jobs, and [refilling a healthy node](bugs/disks/grown-cluster-never-rebuilds-a-dead-node.md) let one fault stop appends. Each had added a mechanism to cure a stall, and had passed its own tests.
+Three more followed. [Hooks for forks from C](bugs/cancels/subprocess-beside-handshakes-aborts-the-program.md) aborted the parent, [a cancel's count across checkpoints](bugs/cancels/carried-chain-stops-a-paced-batch-without-its-refund.md) lost a refund, and [deleting jobs by a trimmed tag's number](bugs/security/signal-token-deletes-untaken-jobs.md) lost jobs.
 
-The last testers of fixes made 22 finds. Ten of them were bred by the fixes that they tried. Nine of those are mended, and one is [a cost that was kept](bugs/erasures.md#cut-off-read-gives-erased-data). Four came from [one fix for a conflict's answer](bugs/records.md#repeat-kept-by-a-further-tag-is-told-conflict), which was taken back after its second form.
+The last testers of fixes made 22 finds. Ten of them were bred by the fixes that they tried. Nine of those are mended, and one is [a cost that was kept](bugs/erasures/cut-off-read-gives-erased-data.md). Four came from [one fix for a conflict's answer](bugs/records/repeat-kept-by-a-further-tag-is-told-conflict.md), which was taken back after its second form.
 No hour of testing has yet ended without a find. The last mends, from 77cb3fb8 on, had little more than their cases rerun by a tester, and 7deb32ab and 7ec87750 had no tester.
 
 ## The last checks

@@ -25,7 +25,7 @@ Two more places would have read "forgotten" as "dead". A failover during a boot 
 far, so those that came ordered now stay. And hints would have called an attempt of that epoch given up, so they now say
 that they don't know. To an engine a forgotten claim is dead, which only makes it ask again.
 
-Batches that nobody vouches for are dropped only once a peer has read its own copy back, since [they may be the last one](bugs/ordering.md#stale-replica-hides-the-last-copy).
+Batches that nobody vouches for are dropped only once a peer has read its own copy back, since [they may be the last one](bugs/ordering/stale-replica-hides-the-last-copy.md).
 
 Two thirds of the simulator's seeds keep only 2 to 4 epochs. The stories are `OldEpochs.*`.
 

@@ -20,8 +20,8 @@ The word was "held" at first, as it still is below and in the stored name of the
 | Hold them, also at queues | None. |
 
 The first version gave a marked step that was under way its outcome. Its task then went on to a plain charge, which a direct cancel would have prevented. So outcomes are held too.
-It also cancelled a task at an event or a full queue at once, which [lost a refund](bugs/cancels.md#dropped-branchs-refund-behind-an-event-is-lost).
-Holding or cancelling a task at an empty queue [lost refunds too](bugs/cancels.md#dropped-branchs-clerk-never-gets-the-refund). So queues work as in 0.4.0 again, and a dropped branch may still take an item.
+It also cancelled a task at an event or a full queue at once, which [lost a refund](bugs/cancels/dropped-branchs-refund-behind-an-event-is-lost.md).
+Holding or cancelling a task at an empty queue [lost refunds too](bugs/cancels/dropped-branchs-clerk-never-gets-the-refund.md). So queues work as in 0.4.0 again, and a dropped branch may still take an item.
 
 ## Unfinished workflows
 A history of 0.4.0 may have a dead branch that took a signal, and must replay so. The rule is therefore a patch of the SDK's own, which a run asks for when it first puts a cancel off.

@@ -190,7 +190,7 @@ front is given back after the next checkpoint. Peers and backups then copy it as
 | A link's posting comes after the pass. | The pass waits until those links are closed. |
 | Power fails while copies are written. | They are indexed once durable, and the log is freed after the next checkpoint. |
 | A new replica gets only the markers and the log's rest. | It copies the held file too. |
-| That file is ahead of its log. | A pass keeps a hold as it is stored until the log has reached it. See [the bug](bugs/erasures.md#purge-during-a-rebuild-loses-held-records). |
+| That file is ahead of its log. | A pass keeps a hold as it is stored until the log has reached it. See [the bug](bugs/erasures/purge-during-a-rebuild-loses-held-records.md). |
 | A retry's record lies below the trim point. | IDs are searched from the floor. The engine confirms such a duplicate with a strong read. |
 | That call's other attempt comes after the release. | An append that is dated before a trimmed release of its tag is refused. A command keeps the IDs' hashes until the next trim, even on a full disk. |
 | A pass has dropped that release. | It notes how far IDs are lost before it begins. Below that date the tag's marker decides, and its commands, which stay for 30 s. A replica that skips a peer's passes takes that date too. |

@@ -375,7 +375,7 @@ No run lost, changed or renumbered an acknowledged record, gave a stale read, or
 | --- | --- | --- |
 | 24, on six tags | A release or an erase without `upto` took a hold or a record that came while it ran. | The contract allows it. For an erase it is a known issue. |
 | 4 | A delayed HTTP append without `since` made a second record after a trim. | A known issue. |
-| 1 | A free ID was refused as appended before. | A breach, and probably [a bug that was then open](bugs/lifetime.md#release-refuses-an-id-that-was-given-up-before). It didn't repeat. |
+| 1 | A free ID was refused as appended before. | A breach, and probably [a bug that was then open](bugs/lifetime/release-refuses-an-id-that-was-given-up-before.md). It didn't repeat. |
 | 1 | A blocking read that had missed forgotten records got `trimmed`. | Right. The checker expected the forgetting's point in the error, and got the later trim's. With a hold between the two, a script got the forgetting's. |
 
 [The project's two checks](faults-on-separate-machines.md#both-checks-on-one-machine-for-030) ran beside these, and one met another refusal of a free ID. Workflows, restores and the other clients weren't covered here.
@@ -396,7 +396,7 @@ Three small fixes of the SDKs came after these runs.
 ## Random runs after the last fixes
 | what | commit | result |
 | --- | --- | --- |
-| the simulator's seeds 13,000,000 to 13,099,999 | 8b40df97 | three failed: [a forgotten release](bugs/lifetime.md#rebuilt-replica-forgets-a-release), a timeout after a long pause, and [a bad block that waits](bugs/lifetime.md#bad-block-waits-for-the-trims-grace). The last is open. |
+| the simulator's seeds 13,000,000 to 13,099,999 | 8b40df97 | three failed: [a forgotten release](bugs/lifetime/rebuilt-replica-forgets-a-release.md), a timeout after a long pause, and [a bad block that waits](bugs/lifetime/bad-block-waits-for-the-trims-grace.md). The last is open. |
 | the seeds 14,000,000 to 14,099,999, and 77126503 | 7a693ef2, which has the last change of code | all passed |
 | `tests/outside/run.py --seconds 300 --sequencers 3 --storage 4 --engines 4 --relays 3 --shards 12 --seed 710901`, once | 7a693ef2 | no breach in 510,881 calls under 70 faults |
 | workflows that are judged by a bank's books, seeds 30,000 to 30,999 | 7a693ef2 | all passed |

@@ -1,7 +1,7 @@
 # Interrupted moves in the simulator
 
 ## The problem
-Testers stopped clusters by [killing them amid a rebuild](bugs/disks.md#kill-during-a-rebuild-stops-the-cluster-for-good), by [restarting them amid a move](bugs/operations.md#restart-during-a-move-stops-the-other-shards), and by [adding racks](bugs/operations.md#new-domain-stops-appends-until-copied).
+Testers stopped clusters by [killing them amid a rebuild](bugs/disks/kill-during-a-rebuild-stops-the-cluster-for-good.md), by [restarting them amid a move](bugs/operations/restart-during-a-move-stops-the-other-shards.md), and by [adding racks](bugs/operations/new-domain-stops-appends-until-copied.md).
 Random runs had found none of these. Their copies take milliseconds, few of their faults strike all nodes at once, and they demanded progress mostly after all had healed.
 
 ## The design
@@ -23,12 +23,12 @@ The last needs loops that each withhold what another waits for, and faults that 
 The lost node stays away. Nine of CI's 145 multiples of 11 then fail under that mutation, the first being 88, and none without it (simulated, on 3df49358). With the lost node back at once, none failed. That step changed the phase's draws, so the table's seeds hold only for their commit.
 
 ## The sweep
-39,250 fresh seeds from 120000000 on ran at 2d2772ae, e70bb45a and shortly after, the last fifth of them with those dropped weights. A tenth were `beyond-f` and a tenth `garbled`. One failed, and showed [a missing sync](bugs/disks.md#power-loss-takes-a-half-mended-segment).
+39,250 fresh seeds from 120000000 on ran at 2d2772ae, e70bb45a and shortly after, the last fifth of them with those dropped weights. A tenth were `beyond-f` and a tenth `garbled`. One failed, and showed [a missing sync](bugs/disks/power-loss-takes-a-half-mended-segment.md).
 Another 4,000 from 110000000 on, each with an early form of the phase, all passed. The aim of 100,000 wasn't reached, and no sweep has run since that fix.
 
 ## A move that ends beside unnoticed damage
 Seed 1395 failed at e70bb45a. A shard had four replicas at the end of a rebuild. The simulator destroyed the same entries on three, and the leader removed the fourth before they had noticed. So the last copy went.
-That is beyond f, but other ways of giving up a copy guarded against it, and [now a removal does too](bugs/operations.md#move-removes-the-last-sound-copy).
+That is beyond f, but other ways of giving up a copy guarded against it, and [now a removal does too](bugs/operations/move-removes-the-last-sound-copy.md).
 
 ## The rules in detail, as of 0.6.0
 

@@ -57,7 +57,7 @@ The leader then treats it like a node that can't be reached, and the status name
 | Count a peer that was heard in the last three rounds | Two peers that died together then counted as not answering. |
 | A large probe in every round | Simpler, but an idle cluster would send ten kilobytes a second between all fellow replicas. |
 
-Peers that were paused in turn [got a sound node blamed](bugs/disks.md#paused-peers-get-a-node-blamed-for-its-mtu) at first.
+Peers that were paused in turn [got a sound node blamed](bugs/disks/paused-peers-get-a-node-blamed-for-its-mtu.md) at first.
 
 ## How these meet the rest
 They change only when a message is sent and when a primary is replaced, so trims, holds, erasures, restores, quotas and late attempts see nothing new. Only the large probe is a new format, and it waits for cluster version 3. The simulator's random runs reach all but that probe's failure.

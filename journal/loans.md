@@ -28,7 +28,7 @@ A call that comes with a place borrows another only while at most half of the li
 - Nothing says which key a run will need, so `customer/KEY` still suspends.
 
 ## The log ends a loan
-At first a run went by its own wall clock, and [a late call could pass a limit](bugs/dispatcher.md#lagging-function-uses-a-dead-engines-loans).
+At first a run went by its own wall clock, and [a late call could pass a limit](bugs/dispatcher/lagging-function-uses-a-dead-engines-loans.md).
 
 | option | verdict |
 | --- | --- |

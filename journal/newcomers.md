@@ -2,7 +2,7 @@
 
 ## The problem
 While a replica moves, a cut counts at most f copies in one failure domain, if the shard has enough domains. "Enough" counted every listed replica. So adding empty replicas in new domains switched the rule on, and
-[stopped appends](bugs/operations.md#new-domain-stops-appends-until-copied) until one of them had copied the whole log.
+[stopped appends](bugs/operations/new-domain-stops-appends-until-copied.md) until one of them had copied the whole log.
 
 ## The design
 The metalog lists each shard's *newcomers*. A replica becomes one when it is added, and the leader ends that with a `CaughtUp` entry when it first finds the replica healthy. Only the other replicas decide whether the rule applies.

@@ -9,7 +9,7 @@ A replica can be ahead of the engine that reads it. So before a grant, the engin
 
 **Limits.** The clock must not be behind the one that last raised the offset, and the lost log must have averaged under two million records a second since then.
 
-**The key** tells [a forged offer](bugs/security.md#forged-offer-appends-an-empty-record) from a real one.
+**The key** tells [a forged offer](bugs/security/forged-offer-appends-an-empty-record.md) from a real one.
 
 ## The rules in detail, as of 0.6.0
 

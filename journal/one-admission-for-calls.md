@@ -2,7 +2,7 @@
 
 ## The problem
 The log's own requests are admitted by tenant: for files, memory and rate. The newer routes each missed some of that, and testers found six ways for one tenant to take an engine from the others.
-[Lists and restarts](bugs/quotas.md#api-calls-swell-engines) took an engine to 1,000 MiB, and [marked calls](bugs/security.md#marked-api-calls-lock-tenants-out) took all its files.
+[Lists and restarts](bugs/quotas/api-calls-swell-engines.md) took an engine to 1,000 MiB, and [marked calls](bugs/security/marked-api-calls-lock-tenants-out.md) took all its files.
 
 ## The rule
 `http::Intake` stands before every handler, for HTTP and for a `Call`. `needs.cc` says what each path needs, and a path that it doesn't know gets the strictest rule.
@@ -24,5 +24,5 @@ Only the chosen column was built, so the rest is reasoning.
 ## Costs and limits
 - Lists and the calls on schedules, functions and limits take one more read of the tail.
 - Calls on one key, on queues and locks, and the log's own routes never wait here.
-- Transactions that are stuck on a dead shard can fill their tenant's share, which is about 400 of two keys by default. Its other transactions then wait too. About ten tenants with stuck commits, or six with stuck restarts, hold up everyone's large calls of that kind. [Small ones have a reserve](bugs/security.md#stuck-tenants-hold-up-everyones-transactions).
+- Transactions that are stuck on a dead shard can fill their tenant's share, which is about 400 of two keys by default. Its other transactions then wait too. About ten tenants with stuck commits, or six with stuck restarts, hold up everyone's large calls of that kind. [Small ones have a reserve](bugs/security/stuck-tenants-hold-up-everyones-transactions.md).
 - The estimates aren't upper bounds. A list reads 32 histories at once, and each may have a result of 1 MiB.

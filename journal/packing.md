@@ -1,7 +1,7 @@
 # Packing segments
 
 ## The problem
-A loop's shards share its segments, so a shard that moved away left dead bytes until the next trim. Those [kept a grown cluster from rebuilding](bugs/disks.md#grown-cluster-never-rebuilds-a-dead-node) a dead node.
+A loop's shards share its segments, so a shard that moved away left dead bytes until the next trim. Those [kept a grown cluster from rebuilding](bugs/disks/grown-cluster-never-rebuilds-a-dead-node.md) a dead node.
 [A refill](refilling-a-full-loop.md) sheds them, but gives up a copy meanwhile, and so uses up the fault that its shards may have.
 
 ## Options
@@ -15,7 +15,7 @@ Only the last was built.
 
 ## The design
 A packed file has a map that says which grains of 64 bytes it keeps, and then those grains. Opened, it looks like the whole file with zeros for the rest, which is what a repair of all its blocks would have left.
-So reads, checksums, the scrub and repairs are unchanged. The sweeper for erasures writes the new file, by the same steps and with the same switch of the manifest. An erasure interrupts a packing [after one segment](bugs/erasures.md#steady-erasures-keep-a-node-from-packing).
+So reads, checksums, the scrub and repairs are unchanged. The sweeper for erasures writes the new file, by the same steps and with the same switch of the manifest. An erasure interrupts a packing [after one segment](bugs/erasures/steady-erasures-keep-a-node-from-packing.md).
 
 The map is stored twice. If both copies are bad, the file counts as a plain one with only bad blocks, and is mended from peers. The file's ID holds its size, so the manifest keeps its format.
 
@@ -26,9 +26,9 @@ Three nodes that stored 146 MiB each stored 108 to 110 MiB ten seconds after a f
 
 Each round of moves may have a node read and write its log once more, paced like an erasure. A run of dead bytes frees about 64 bytes less than its size, so very small batches gain less.
 An open packed file takes 16 bytes of memory for each block. Like a repaired segment, it can't be scanned if both manifests or both tables are lost, and then it comes from peers.
-A packed file that was lost is [packed again](bugs/disks.md#lost-packed-segments-fill-the-disk). One that lost its map is whole until the next round, but counts with its packed size against `storage.capacity`. Nothing is packed before an upgrade is finalized.
+A packed file that was lost is [packed again](bugs/disks/lost-packed-segments-fill-the-disk.md). One that lost its map is whole until the next round, but counts with its packed size against `storage.capacity`. Nothing is packed before an upgrade is finalized.
 
-A patch of a packed file must read the disk blocks that it shares with its neighbours. If one can't be read, the patch [waits until the neighbours have been fetched too](bugs/disks.md#bad-sectors-in-packed-segments-stop-shards).
+A patch of a packed file must read the disk blocks that it shares with its neighbours. If one can't be read, the patch [waits until the neighbours have been fetched too](bugs/disks/bad-sectors-in-packed-segments-stop-shards.md).
 Writing zeros for the neighbours was rejected, since a read may fail for a passing reason, and no peer has given their bytes yet.
 
 ## The rules in detail, as of 0.6.0

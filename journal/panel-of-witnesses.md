@@ -6,7 +6,7 @@ The [first witnesses](witnesses.md) synced only a cut's place, after the sequenc
 - **Numbers could be given out twice.** A story stalled the witnesses, cut the power, and damaged each sequencer's last chunks. A record's number went from 2 to 3, with 3 and with 12 storage nodes (simulated).
 - **An append synced three times in a row.** The idle median rose by half, and 40,000 functions on separate machines lost 15 to 23% (measured).
 
-[Three attempts](bugs/ordering.md#stalled-witnesses-miss-a-shortened-metalog) had failed, and a proof said that no whole fix exists. The proof is right, but it only forces a choice: after a restart of all sequencers, one shard can't go on while the witnesses' shard is away.
+[Three attempts](bugs/ordering/stalled-witnesses-miss-a-shortened-metalog.md) had failed, and a proof said that no whole fix exists. The proof is right, but it only forces a choice: after a restart of all sequencers, one shard can't go on while the witnesses' shard is away.
 
 ## Options
 The figures are of a prototype, on 18 racks and 24 storage nodes with 40,000 functions. One build changed its rule each second, and each is the mean of 5 to 8 seconds, in thousands of steps/s (measured).
@@ -51,7 +51,7 @@ Sequencers used to dial no storage node, so restored storage heard only those in
 
 - Ignoring that history in the feed would leave the line with the wrong process. It would also end the halt that tells an operator that the file's own sequencers weren't restored.
 - **So a storage loop turns away a sequencer's boot that its metalog doesn't name, and dials that name itself.** The check for twins then refuses the old process.
-- It gives in after 3 s, because a witness whose file is out of date must still be reachable for an election. While it hears such a stranger, [a halt only starts it again](bugs/backups.md#sequencers-left-running-halt-a-restored-node).
+- It gives in after 3 s, because a witness whose file is out of date must still be reachable for an election. While it hears such a stranger, [a halt only starts it again](bugs/backups/sequencers-left-running-halt-a-restored-node.md).
 
 The simulator has no two processes of one name, so `SequencerOfAnEarlierLife` tests this on real sockets.
 
@@ -98,7 +98,7 @@ Twins, the handover and the rule for blank sets beyond f aren't modelled. An ear
 - A loss of more than about 7 kB of entries stops the cluster. So does one that ends in commands which were committed while no set answered, if a storage node has followed them.
 
 ## A later sweep, and the cost
-Four of the 65,000 seeds from 7000000 failed at 2c862df1 (simulated). Seeds 7007096, 7050322 and 7058160 stopped, because [the witnesses' entries had a gap](bugs/ordering.md#witnesses-keep-entries-with-a-gap). In 7045075 a published entry doesn't continue the hash chain, after an election by all: [an emptied witness had counted](bugs/ordering.md#an-emptied-witness-counts-before-the-first-cut).
+Four of the 65,000 seeds from 7000000 failed at 2c862df1 (simulated). Seeds 7007096, 7050322 and 7058160 stopped, because [the witnesses' entries had a gap](bugs/ordering/witnesses-keep-entries-with-a-gap.md). In 7045075 a published entry doesn't continue the hash chain, after an election by all: [an emptied witness had counted](bugs/ordering/an-emptied-witness-counts-before-the-first-cut.md).
 
 That commit ran by turns with f3eb1ba7 on 32 cores, with the commands of `docs/performance.md` (measured).
 

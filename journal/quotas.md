@@ -18,9 +18,9 @@ Only the chosen column was built, so the rest is reasoning.
 A tenant without a quota costs one test of a pointer for each request, and two more for an append. A cluster without any sends no reports and writes no entries.
 
 ## Limits
-- An engine that dies loses the count of its unanswered appends, and of [a small slack](bugs/quotas.md#engines-crash-loses-a-quotas-count).
+- An engine that dies loses the count of its unanswered appends, and of [a small slack](bugs/quotas/engines-crash-loses-a-quotas-count.md).
 - Bytes that are reported only after their trim start a walk of their own. Without that, a full tenant stayed refused by an empty log, where no trim could follow. If the log has grown meanwhile, they count until the next trim.
-- A shard that is down counts with [all that it may hold](bugs/lifetime.md#dead-shard-keeps-a-trim-from-freeing-quota).
+- A shard that is down counts with [all that it may hold](bugs/lifetime/dead-shard-keeps-a-trim-from-freeing-quota.md).
 - A workflow whose steps need more than the reserve waits for an operator, since even its cancellation is an append.
 
 ## The rules in detail, as of 0.6.0

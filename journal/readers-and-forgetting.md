@@ -2,17 +2,17 @@
 
 ## The problem
 Whether a reader heard that its tag had been forgotten depended on which message it sent, on its client's release, and on a timer of 30 s.
-Each of five reported bugs had added a condition in three clients, the engine or the shard. A plain `read(tag, after=saved)` still [skipped records in silence](bugs/lifetime.md#old-follower-begins-past-forgotten-records).
+Each of five reported bugs had added a condition in three clients, the engine or the shard. A plain `read(tag, after=saved)` still [skipped records in silence](bugs/lifetime/old-follower-begins-past-forgotten-records.md).
 
 ## The rule
 A reader has a position if it gives `after`, or goes backward from `upto`. If a forgetting has passed that position, the read fails with `trimmed`, unless the tag has a marker or was already held.
 Either shows that the tag lost nothing, because a forgetting takes all of a tag and spares a held one. A read from 0 gives the tag as it is now.
 
 The engine decides this from the request alone, so it holds for every client. The clients' own checks of later pages, and the shard's search for void markers, are gone.
-`Follow` remains for one case: a follower that found the log empty has the position 0. The dispatchers' own tags are exempt. So were reads by request ID, [which was a bug](bugs/state.md#forgotten-key-applies-a-repeat-again).
+`Follow` remains for one case: a follower that found the log empty has the position 0. The dispatchers' own tags are exempt. So were reads by request ID, [which was a bug](bugs/state/forgotten-key-applies-a-repeat-again.md).
 
 ## What it costs
-An unused tag and a forgotten one [leave the same state](bugs/lifetime.md#old-forgetting-stops-a-reader), so a reader of either is stopped. Before, that began 30 s after the forgetting.
+An unused tag and a forgotten one [leave the same state](bugs/lifetime/old-forgetting-stops-a-reader.md), so a reader of either is stopped. Before, that began 30 s after the forgetting.
 But a forgetting now lags its trim by `retention.ids`, and a waiting read's position moves with the tail. So a follower that keeps up is never stopped.
 One that restarts from its last record's number may be, so the SDKs give a follower's pages, whose `next` is recent even for a quiet tag.
 

@@ -6,8 +6,8 @@ A model that wrote none of the product read each change as it landed, and tried 
 
 | find | how |
 | --- | --- |
-| [A witness that was emptied during an election](bugs/ordering.md#a-witness-is-emptied-during-an-election) forked the metalog. | Reading the fix before it: one field kept a first answer, and another took the second. |
-| [An erasure missed a restart's copy](bugs/erasures.md#erasure-misses-a-restarts-copy) that was trimmed, or 60 restarts away. | Searching the files, and asking what a bound does when it is reached. |
+| [A witness that was emptied during an election](bugs/ordering/a-witness-is-emptied-during-an-election.md) forked the metalog. | Reading the fix before it: one field kept a first answer, and another took the second. |
+| [An erasure missed a restart's copy](bugs/erasures/erasure-misses-a-restarts-copy.md) that was trimmed, or 60 restarts away. | Searching the files, and asking what a bound does when it is reached. |
 | A restore that was never started hid its erasures from the next. | Reading which lists a refusal looks at. |
 | The new check of Python's undos let seven wrong refunds through that the old one stopped, and stopped four valid programs. | Running 26 shapes with both versions. |
 | A workflow from before the first version ran the new code once its function was removed. | Reading the one condition that kept it. |
@@ -74,22 +74,22 @@ They ran once, on 46ae4405.
 | `covered` | 449 | 15 | Four [had gone stale](changed-fault-tests.md#covered-cases-that-had-gone-stale), one was too slow and passed with more time, and one lacked `metalog-next`. |
 | `timed` | 83 | 8 | Two lacked the client's libraries. In one, Python itself swallowed the case's alarm. Three missed a time on cores that were overloaded. |
 
-The seventh timed case to fail, `carried-chain-stops-a-paced-batch-without-its-refund`, does so in TypeScript with 0.5.0 too. It fails near half of the function's timeout, where a run starts a sleep and leaves its step to the next run. If that comes after the sleep's end, the cancel interrupts the sleep (reasoned). That was later [traced and fixed](bugs/cancels.md#cancel-cuts-a-sleep-short-beside-an-unclaimed-step).
+The seventh timed case to fail, `carried-chain-stops-a-paced-batch-without-its-refund`, does so in TypeScript with 0.5.0 too. It fails near half of the function's timeout, where a run starts a sleep and leaves its step to the next run. If that comes after the sleep's end, the cancel interrupts the sleep (reasoned). That was later [traced and fixed](bugs/cancels/cancel-cuts-a-sleep-short-beside-an-unclaimed-step.md).
 
 ## The recorder and the simulator at 9476ba63
 Of the recorder's seeds 91000 to 91039, 37 were clean, beside a sweep of the simulator. Two raised an alarm, and both had a capacity of 32 MiB. In 91023 held records had half of a shard's room, so a schedule stayed overdue. In 91032 a restore was refused for lack of room. Neither gave a wrong answer, and neither is traced. 91034 had no verdict after six minutes, and was ended.
 
-Of the simulator's seeds 30000000 to 30099999, one stalled. In 30074259 each leader steps down within a second, since too few sequencers answer and sync. That was [a late echo](bugs/ordering.md#deaf-peers-repeat-a-late-echo).
+Of the simulator's seeds 30000000 to 30099999, one stalled. In 30074259 each leader steps down within a second, since too few sequencers answer and sync. That was [a late echo](bugs/ordering/deaf-peers-repeat-a-late-echo.md).
 
 ## The last fixes
 A model that wrote none of them read each one, and ran the cases that CI leaves out.
 
 | find | how |
 | --- | --- |
-| The first form of the fix for pacing sleeps [let a cancelled order charge](bugs/cancels.md#outage-lets-a-cancelled-sleep-run-into-a-charge). | Asking how long a step can stay unclaimed. It never landed in that form. |
-| [Only seven slow steps began under a limit of eight](bugs/dispatcher.md#admitted-call-takes-two-places). | Three cases that CI leaves out stopped before their questions. |
-| The Python SDK [lost up to 6 of 1,000 alarms](bugs/clients.md#python-alarm-hangs-a-call-for-ever). | A timed case, whose earlier failure had been blamed on Python. The tester first blamed the case's own threads, and changed it in vain. |
-| A proof that one of [the erased twins](bugs/erasures.md#twin-of-a-held-copy-keeps-its-data) couldn't be fixed was wrong. | The journal had solved the same problem for the first cluster version. |
+| The first form of the fix for pacing sleeps [let a cancelled order charge](bugs/cancels/outage-lets-a-cancelled-sleep-run-into-a-charge.md). | Asking how long a step can stay unclaimed. It never landed in that form. |
+| [Only seven slow steps began under a limit of eight](bugs/dispatcher/admitted-call-takes-two-places.md). | Three cases that CI leaves out stopped before their questions. |
+| The Python SDK [lost up to 6 of 1,000 alarms](bugs/clients/python-alarm-hangs-a-call-for-ever.md). | A timed case, whose earlier failure had been blamed on Python. The tester first blamed the case's own threads, and changed it in vain. |
+| A proof that one of [the erased twins](bugs/erasures/twin-of-a-held-copy-keeps-its-data.md) couldn't be fixed was wrong. | The journal had solved the same problem for the first cluster version. |
 
 These found nothing:
 

@@ -23,7 +23,7 @@ Only the last was built.
 | Make the peer's reading a service of its own, which each of those places asks. | One class asks and one reads. A caller names only the range of offsets that is to go. |
 
 For a range that begins below the peer's log, the peer also reads its markers and its held file. A given-up segment needs no question, since it stays under another name until it is whole again.
-A moved replica was thought to need none either, [but it does](bugs/operations.md#move-removes-the-last-sound-copy).
+A moved replica was thought to need none either, [but it does](bugs/operations/move-removes-the-last-sound-copy.md).
 
 A full loop and a laggard ask while they still serve. So a peer that meets a bad block mends it from the very copy that was about to go, and nobody waits for an operator.
 One reader is enough, even where f+1 copies are counted: an unread copy that is bad is itself one of the f failures.

@@ -1,8 +1,8 @@
 # Refilling a full loop
 
 ## The problem
-Two bugs had one cause: a loop's shards share its segments. [A new node freed nothing on full ones](bugs/disks.md#new-node-does-not-relieve-full-disks), and
-[a full replica that lagged freed nothing after a trim](bugs/lifetime.md#lagging-full-replica-with-holds-frees-nothing). Restarting single shards [had failed](bugs/ordering.md#fresh-start-is-pinned-by-a-shard-that-stays), since the others pinned the room.
+Two bugs had one cause: a loop's shards share its segments. [A new node freed nothing on full ones](bugs/disks/new-node-does-not-relieve-full-disks.md), and
+[a full replica that lagged freed nothing after a trim](bugs/lifetime/lagging-full-replica-with-holds-frees-nothing.md). Restarting single shards [had failed](bugs/ordering/fresh-start-is-pinned-by-a-shard-that-stays.md), since the others pinned the room.
 Compacting segments needs a new format, and room to work in. Emptying the folder by hand cured both cases, so the loop now does that itself.
 
 ## The design

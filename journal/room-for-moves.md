@@ -1,7 +1,7 @@
 # A copy begins only where it fits
 
 ## The problem
-The leader gave a replica to any loop that wasn't full yet. With four nodes at 81%, [a rebuild](bugs/disks.md#rebuild-without-room-stops-every-shard) or [a drain](bugs/operations.md#ended-drain-leaves-nodes-full-for-good) filled the three others, and stopped every shard.
+The leader gave a replica to any loop that wasn't full yet. With four nodes at 81%, [a rebuild](bugs/disks/rebuild-without-room-stops-every-shard.md) or [a drain](bugs/operations/ended-drain-leaves-nodes-full-for-good.md) filled the three others, and stopped every shard.
 
 ## The design
 Five times a second, each loop tells the leader its room and each replica's bytes. The leader sets aside what every copy under way still lacks. Loops whose limit is their common disk count together.
@@ -12,7 +12,7 @@ Five times a second, each loop tells the leader its room and each replica's byte
 - A newcomer whose loop is full for five seconds all the same is dropped, unless it alone stands for a failure domain.
 
 Exact sizes need every segment's table, which only loops that were full or had a retention by size used to load. Now a loop does so once it is a quarter full. Before that, it divides its bytes by the shards' numbers of entries.
-Markers are divided by the trimmed entries, and [each replica counts its own held file](bugs/lifetime.md#held-records-stop-a-rebuild-that-fits). The rest of the index isn't counted, and falls in the margin.
+Markers are divided by the trimmed entries, and [each replica counts its own held file](bugs/lifetime/held-records-stop-a-rebuild-that-fits.md). The rest of the index isn't counted, and falls in the margin.
 
 ## Options
 These were weighed, and not built.

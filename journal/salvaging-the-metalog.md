@@ -50,6 +50,6 @@ That waits for nothing, and an election by voters ignores it.
 
 ## What is left
 - That last second, which [witnesses](witnesses.md) have since closed.
-- Failed reads at different places didn't mend each other. [Now they mostly do](bugs/ordering.md#bad-sectors-on-every-sequencer).
+- Failed reads at different places didn't mend each other. [Now they mostly do](bugs/ordering/bad-sectors-on-every-sequencer.md).
 
 `tests/sequencer/damage_test.cc` has the stories.

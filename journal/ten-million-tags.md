@@ -34,7 +34,7 @@ The index has no names, so a list's reads remain. But the census and lists of a 
 
 A stem reaches to the first slash, or to the end of the longest prefix of a quota. The census also leaves out the tags that no trim has reached, which are most of them if workflows are shorter than the retention.
 
-I then added a pause to the census, in proportion to its work. The run showed that the leader's own pace already keeps it to a tenth of a loop, so that was taken out. Instead a large cluster walks up to eight shards at once, which [broke once](bugs/quotas.md#census-of-many-shards-never-ends).
+I then added a pause to the census, in proportion to its work. The run showed that the leader's own pace already keeps it to a tenth of a loop, so that was taken out. Instead a large cluster walks up to eight shards at once, which [broke once](bugs/quotas/census-of-many-shards-never-ends.md).
 
 ## Purges
 Every purge rewrote every held file in the cluster. A file is now spared if it has no copy of an erased tag's records. The index knows the copies under that tag. Those under further tags are found by reading the file once, and their homes stay in memory.

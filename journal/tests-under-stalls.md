@@ -33,7 +33,7 @@ Later, three runs of CI in six failed by chance, each in one test. So the tests 
 | --- | --- | --- | --- |
 | an old call was appended after all | stalls | The proxy held only the first attempt. After 1 s of silence the command line connects anew, and sends it again. | Every attempt is held. The first repair forgot that such a call's outcome is `unknown`, and failed again. |
 | both engines counted as dead | stalls | `/healthz` says 503 for a moment after a stall. | Any answer counts as alive. |
-| a repeated erasure was refused as too old | stalls | A replica slept through the erasure, a trim and 20,000 further erasures, and so [lacked its marker](bugs/erasures.md#wait-for-a-purge-fails-for-good). A pause of 2.5 s at the start reproduces it. The refusal is safe, and no erased byte stayed. | The case lets the first purge end. |
+| a repeated erasure was refused as too old | stalls | A replica slept through the erasure, a trim and 20,000 further erasures, and so [lacked its marker](bugs/erasures/wait-for-a-purge-fails-for-good.md). A pause of 2.5 s at the start reproduces it. The refusal is safe, and no erased byte stayed. | The case lets the first purge end. |
 | a lost child stayed listed | stalls | The case gave the dispatcher 3 s. | Logging every wait of every case showed 37 more that gave 1 to 8 s to something that always comes. All now have at least 15 s. |
 | a fault run crashes as it plans a round, or reads the cluster's version | reading | It took for granted that a healthy cluster has a leader. | It waits for one. |
 | a fenced charge lands | reading | Only the first call went to the process that should hang. After a cold start of 1 s, the other would make the charge. | Calls go there until the charge has reached the bank. |
@@ -85,8 +85,8 @@ So the tests were read again, asking at each line what else may be running. They
 | an undo overtook its charge | reading | After a cold start of 1 s, a twin gave the script its cue too early. | One call at a time goes through, until the charge has reached the bank. |
 | a paused node answered | reading | SIGSTOP reaches a process's threads some milliseconds apart. | The kit waits until all have stopped. |
 | a driver's long answer was cut, three times | stalls | Unbuffered `print` drops the rest of a write that a stop interrupts. | It writes through a buffer. |
-| `member add` ended before any replica had moved, twice | stalls | It doesn't wait for a node that is down, and an old one was silent for 100 ms. The moves go on by themselves. | This page first said that the tests had been changed, but that change was never merged. The product was at fault, and [is mended](bugs/operations.md#member-add-is-done-before-any-move). |
-| `status` forgot a twin | stalls | Only the leader's memory has the twins, and the leader changed. | The same: the test is unchanged, and [every sequencer now remembers](bugs/lifetime.md#status-forgets-a-twin). |
+| `member add` ended before any replica had moved, twice | stalls | It doesn't wait for a node that is down, and an old one was silent for 100 ms. The moves go on by themselves. | This page first said that the tests had been changed, but that change was never merged. The product was at fault, and [is mended](bugs/operations/member-add-is-done-before-any-move.md). |
+| `status` forgot a twin | stalls | Only the leader's memory has the twins, and the leader changed. | The same: the test is unchanged, and [every sequencer now remembers](bugs/lifetime/status-forgets-a-twin.md). |
 
 The case that failed in CI passed in all ten rounds under stalls, so reading and running find different things.
 

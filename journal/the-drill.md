@@ -98,7 +98,7 @@ Release 0.5.0 could no longer make up for a restart. It had also measured a high
 | the index's checkpoints a second; its files | | 0.65; 16 | 108; 175 | 189; 151 |
 
 The rate was not the cause, and nor were my other guesses: reading the held files at a start, witnesses, or the window of IDs. The profile made a bisection needless.
-Since 0.5.0, three engines [look for queues among the held tags](bugs/state.md#queue-metrics-vanish-at-a-restart) when they start. Each asked for page after page, and a page took longer the further storage fell behind, so no search ended before the next restart.
+Since 0.5.0, three engines [look for queues among the held tags](bugs/state/queue-metrics-vanish-at-a-restart.md) when they start. Each asked for page after page, and a page took longer the further storage fell behind, so no search ended before the next restart.
 Each page also found postings that were only in memory, and asked for a checkpoint to sort them. The many small files then slowed every lookup, among them the search's own.
 
 | way | verdict |
@@ -112,7 +112,7 @@ Each page also found postings that were only in memory, and asked for a checkpoi
 
 | further cause | fix | gain (counted in six restarts on four busy cores) |
 | --- | --- | --- |
-| Every engine without functions walked all held tags at its start, [to look for schedules](bugs/dispatcher.md#schedule-stops-without-a-function), and began again after any error. | It walks only if a schedule was announced, or dispatchers hold the notes. One page tells that. | 200 pages in place of 1,981 |
+| Every engine without functions walked all held tags at its start, [to look for schedules](bugs/dispatcher/schedule-stops-without-a-function.md), and began again after any error. | It walks only if a schedule was announced, or dispatchers hold the notes. One page tells that. | 200 pages in place of 1,981 |
 | A page was made again whenever any load of the loop had finished, so a longer queue at the disk made it dearer. | A page that waits is kept, and goes on where it stopped. | 6.3 and 9.8 ms a page, against 9.2 and 15.1 |
 
 With all four, at the same rate on the quiet machine, the nine restarts cost **0.18 and 0.09** late seconds, and the storage loops took 173% of a core. With job threads at their [old, lower priority](load-is-no-failure.md#failovers-in-a-flood), one run cost 0.006.

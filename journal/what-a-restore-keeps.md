@@ -65,7 +65,7 @@ The SDKs write that mark only in a cluster that has been restored. An earlier on
 | --- | --- |
 | The last host of three gives no data. | It hears the same whether the others are dead, or have acknowledged an erasure. Otherwise an erasure must wait for every host, or safety rests on a lease. |
 | A reader behind a forgetting gets a needless `trimmed`. | An exact answer for n forgotten tags must tell 2^n histories apart, and so keep a bit for each for ever. |
-| A forgetting spares a tag that was released after its trim. | A stray attempt and a new call have the same tag, ID and date, and only a trim raises the date. [Its note](bugs/lifetime.md#forgetting-misses-a-released-tag) has the trials. |
+| A forgetting spares a tag that was released after its trim. | A stray attempt and a new call have the same tag, ID and date, and only a trim raises the date. [Its note](bugs/lifetime/forgetting-misses-a-released-tag.md) has the trials. |
 | A forged twin keeps a tag out of an old cluster. | A marker has a key and no text, so any new key must give a tag its twin's past, or hide its own. |
 | Damage to the newest block of every replica stops a shard. | The lost record's tag and ID are unknown, so any read might hide it, and any append might repeat it. |
 

@@ -2,7 +2,7 @@
 
 ## The problem
 A shard knew a workflow's tag by its `input`, and the dispatchers' census knew an erased one by the ID `workflow/start`. A checkpoint gives both records up.
-So [a plain `result` could end a workflow](bugs/workflows.md#plain-result-ends-a-trimmed-workflow), and [an erased one stayed held](bugs/erasures.md#erased-workflow-in-a-long-step-stays-held).
+So [a plain `result` could end a workflow](bugs/workflows/plain-result-ends-a-trimmed-workflow.md), and [an erased one stayed held](bugs/erasures/erased-workflow-in-a-long-step-stays-held.md).
 
 ## What was built
 A hold has a *holder*: a program, a workflow, or a started workflow. The engine derives it from the records that ask for the hold, and the primary writes it into the hold's entry in the log.

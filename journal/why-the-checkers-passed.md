@@ -8,27 +8,27 @@ of a4a6fed (measured). For that run its releasing appends sent no `upto`, which 
 
 | bug | why it passed | now |
 | --- | --- | --- |
-| [second-release-brings-back-trimmed-records](bugs/lifetime.md#second-release-brings-back-trimmed-records) | Missing call. Two holds and two releases around one trim to the tail seldom met on one tag, and the second checker holds a tag once. | Tags go through holds, releases and trims in any order, with a read after each. Seed 74. |
-| [overtaken-release-is-acknowledged-and-ignored](bugs/lifetime.md#overtaken-release-is-acknowledged-and-ignored) | Excuse. Any hold that overlapped a release explained why records stayed, also one after its `upto`. | The release stands below such a hold. Seed 36. |
-| [overtaken-release-before-gets-a-false-conflict](bugs/lifetime.md#overtaken-release-before-gets-a-false-conflict) | Excuse. A release's `conflict` was written as `not_applied`, which needs no reason. | It needs a hold that began later. Seed 2. |
-| [repeat-during-release-makes-second-record](bugs/lifetime.md#repeat-during-release-makes-second-record) | Excuse. A second record was right if the first might be gone by the call's *end*. | Histories have the date, and the first must have been gone at the start. Seed 1169. |
-| [client-repeats-after-trimmed](bugs/lifetime.md#client-repeats-after-trimmed) | The same excuse, and the simulator has no client library. | Still only its own test. A recorder reads its clock before the client does, so it can't tell whether a trim came between. |
-| [new-id-refused-after-release](bugs/lifetime.md#new-id-refused-after-release), [checkpointing-workflow-hits-a-false-trimmed](bugs/workflows.md#checkpointing-workflow-hits-a-false-trimmed) | Missing call: two IDs with one hash take about 80,000 on a tag. And any `trimmed` was right once the tag had lost a record. | The audit uses such a pair. A final `trimmed` needs an earlier attempt with that ID. Seed 11. |
-| [regular-release-before-never-frees-ids](bugs/lifetime.md#regular-release-before-never-frees-ids) | The same excuse. | A trim must free the ID. Seed 1, and second checker: 1. |
-| [new-http-append-after-a-trim-is-refused](bugs/lifetime.md#new-http-append-after-a-trim-is-refused) | The same excuse, and old IDs were seldom sent just after a trim. | The second checker wants a trim or a release during the call. Its runs of a4a6fed didn't meet this bug. |
-| [lagging-engine-calls-a-new-append-trimmed](bugs/lifetime.md#lagging-engine-calls-a-new-append-trimmed), [short-delay-on-a-full-disk-fails-as-trimmed](bugs/lifetime.md#short-delay-on-a-full-disk-fails-as-trimmed) | Their outcome was `unknown`, which a history doesn't judge. | The second checker judges it as above. The simulator still can't, as told below. The first has a story. |
-| [repeat-told-trimmed-while-record-is-kept](bugs/lifetime.md#repeat-told-trimmed-while-record-is-kept) | It didn't pass: about one seed in 100,000 failed, and was left unexplained. | Unchanged. None of 2,000 seeds meets it, and its story does. |
-| [empty-page-says-more](bugs/records.md#empty-page-says-more) | Missing call: nobody read a tag with a limit of 0, and `more` wasn't judged then. | Both do. Seed 8, and second checker: 156. |
-| [appended-record-passes-for-a-tombstone](bugs/erasures.md#appended-record-passes-for-a-tombstone) | Missing call: the ID `$erased`. | Both send it. Seed 3, and second checker: 120. |
-| [paged-read-ends-early](bugs/records.md#paged-read-ends-early) | Missing call. Both paged by hand and at once, and judged each page alone. | The second checker leaves an SDK's reading open while trims pass it: 47. |
-| [delayed-http-append-makes-second-record](bugs/clients.md#delayed-http-append-makes-second-record) | Missing call. Each HTTP request counted as a call of its own. | The second checker sends old attempts again with their `since`. a4a6fed has no such date, so it can't be tried there. |
-| [http-releasing-append-refused-by-idle-engines](bugs/clients.md#http-releasing-append-refused-by-idle-engines) | A 503 is never a breach, and no engine was idle. The simulator sent only the undated form. | It sends both. A [late one that ends a later hold](bugs/lifetime.md#late-releasing-append-ends-later-hold) fails seed 74. The 503 has only its own test. |
-| [erased-data-back-from-old-segment](bugs/erasures.md#erased-data-back-from-old-segment) | Missing fault. Whole disks are put back, and never one file. | Only its stories. |
-| [check-accuses-a-correct-cluster](bugs/records.md#check-accuses-a-correct-cluster) | Every run began with an empty log. | Planted histories with a past. |
-| [wait-for-a-purge-fails-for-good](bugs/erasures.md#wait-for-a-purge-fails-for-good), [erase-wait-fails-as-not-applied](bugs/erasures.md#erase-wait-fails-as-not-applied), [plain-erase-fails-after-restore](bugs/backups.md#plain-erase-fails-after-restore) | Missing calls. No recorded client waits for a purge under faults, or lives through a restore. | Only their own tests. |
-| [built-append-forgets-its-date](bugs/lifetime.md#built-append-forgets-its-date), [forked-child-says-not-applied](bugs/workflows.md#forked-child-says-not-applied), [gather-raises-not-applied-after-appending](bugs/workflows.md#gather-raises-not-applied-after-appending), [python-sends-a-cancelled-append](bugs/cancels.md#python-sends-a-cancelled-append), [idle-follower-dies-when-its-engine-restarts](bugs/ordering.md#idle-follower-dies-when-its-engine-restarts) | Missing calls. No checker sends a built request twice, forks, gathers, cancels, or follows a quiet tag. | Only their own tests. |
-| [quoted-key-matches-an-id-with-quotes](bugs/state.md#quoted-key-matches-an-id-with-quotes), [cpp-read-by-empty-id-gives-a-record](bugs/clients.md#cpp-read-by-empty-id-gives-a-record) | Missing calls: no ID has quotes or is empty. A test even demanded the first. | Only their own tests. |
-| [cli-append-fails-after-it-landed](bugs/clients.md#cli-append-fails-after-it-landed), [cli-doubt-is-not-at-the-end](bugs/workflows.md#cli-doubt-is-not-at-the-end), [erase-outlasts-its-timeout](bugs/erasures.md#erase-outlasts-its-timeout) | No checker uses the command line, or judges how long a call takes. | Only their own tests. |
+| [second-release-brings-back-trimmed-records](bugs/lifetime/second-release-brings-back-trimmed-records.md) | Missing call. Two holds and two releases around one trim to the tail seldom met on one tag, and the second checker holds a tag once. | Tags go through holds, releases and trims in any order, with a read after each. Seed 74. |
+| [overtaken-release-is-acknowledged-and-ignored](bugs/lifetime/overtaken-release-is-acknowledged-and-ignored.md) | Excuse. Any hold that overlapped a release explained why records stayed, also one after its `upto`. | The release stands below such a hold. Seed 36. |
+| [overtaken-release-before-gets-a-false-conflict](bugs/lifetime/overtaken-release-before-gets-a-false-conflict.md) | Excuse. A release's `conflict` was written as `not_applied`, which needs no reason. | It needs a hold that began later. Seed 2. |
+| [repeat-during-release-makes-second-record](bugs/lifetime/repeat-during-release-makes-second-record.md) | Excuse. A second record was right if the first might be gone by the call's *end*. | Histories have the date, and the first must have been gone at the start. Seed 1169. |
+| [client-repeats-after-trimmed](bugs/lifetime/client-repeats-after-trimmed.md) | The same excuse, and the simulator has no client library. | Still only its own test. A recorder reads its clock before the client does, so it can't tell whether a trim came between. |
+| [new-id-refused-after-release](bugs/lifetime/new-id-refused-after-release.md), [checkpointing-workflow-hits-a-false-trimmed](bugs/workflows/checkpointing-workflow-hits-a-false-trimmed.md) | Missing call: two IDs with one hash take about 80,000 on a tag. And any `trimmed` was right once the tag had lost a record. | The audit uses such a pair. A final `trimmed` needs an earlier attempt with that ID. Seed 11. |
+| [regular-release-before-never-frees-ids](bugs/lifetime/regular-release-before-never-frees-ids.md) | The same excuse. | A trim must free the ID. Seed 1, and second checker: 1. |
+| [new-http-append-after-a-trim-is-refused](bugs/lifetime/new-http-append-after-a-trim-is-refused.md) | The same excuse, and old IDs were seldom sent just after a trim. | The second checker wants a trim or a release during the call. Its runs of a4a6fed didn't meet this bug. |
+| [lagging-engine-calls-a-new-append-trimmed](bugs/lifetime/lagging-engine-calls-a-new-append-trimmed.md), [short-delay-on-a-full-disk-fails-as-trimmed](bugs/lifetime/short-delay-on-a-full-disk-fails-as-trimmed.md) | Their outcome was `unknown`, which a history doesn't judge. | The second checker judges it as above. The simulator still can't, as told below. The first has a story. |
+| [repeat-told-trimmed-while-record-is-kept](bugs/lifetime/repeat-told-trimmed-while-record-is-kept.md) | It didn't pass: about one seed in 100,000 failed, and was left unexplained. | Unchanged. None of 2,000 seeds meets it, and its story does. |
+| [empty-page-says-more](bugs/records/empty-page-says-more.md) | Missing call: nobody read a tag with a limit of 0, and `more` wasn't judged then. | Both do. Seed 8, and second checker: 156. |
+| [appended-record-passes-for-a-tombstone](bugs/erasures/appended-record-passes-for-a-tombstone.md) | Missing call: the ID `$erased`. | Both send it. Seed 3, and second checker: 120. |
+| [paged-read-ends-early](bugs/records/paged-read-ends-early.md) | Missing call. Both paged by hand and at once, and judged each page alone. | The second checker leaves an SDK's reading open while trims pass it: 47. |
+| [delayed-http-append-makes-second-record](bugs/clients/delayed-http-append-makes-second-record.md) | Missing call. Each HTTP request counted as a call of its own. | The second checker sends old attempts again with their `since`. a4a6fed has no such date, so it can't be tried there. |
+| [http-releasing-append-refused-by-idle-engines](bugs/clients/http-releasing-append-refused-by-idle-engines.md) | A 503 is never a breach, and no engine was idle. The simulator sent only the undated form. | It sends both. A [late one that ends a later hold](bugs/lifetime/late-releasing-append-ends-later-hold.md) fails seed 74. The 503 has only its own test. |
+| [erased-data-back-from-old-segment](bugs/erasures/erased-data-back-from-old-segment.md) | Missing fault. Whole disks are put back, and never one file. | Only its stories. |
+| [check-accuses-a-correct-cluster](bugs/records/check-accuses-a-correct-cluster.md) | Every run began with an empty log. | Planted histories with a past. |
+| [wait-for-a-purge-fails-for-good](bugs/erasures/wait-for-a-purge-fails-for-good.md), [erase-wait-fails-as-not-applied](bugs/erasures/erase-wait-fails-as-not-applied.md), [plain-erase-fails-after-restore](bugs/backups/plain-erase-fails-after-restore.md) | Missing calls. No recorded client waits for a purge under faults, or lives through a restore. | Only their own tests. |
+| [built-append-forgets-its-date](bugs/lifetime/built-append-forgets-its-date.md), [forked-child-says-not-applied](bugs/workflows/forked-child-says-not-applied.md), [gather-raises-not-applied-after-appending](bugs/workflows/gather-raises-not-applied-after-appending.md), [python-sends-a-cancelled-append](bugs/cancels/python-sends-a-cancelled-append.md), [idle-follower-dies-when-its-engine-restarts](bugs/ordering/idle-follower-dies-when-its-engine-restarts.md) | Missing calls. No checker sends a built request twice, forks, gathers, cancels, or follows a quiet tag. | Only their own tests. |
+| [quoted-key-matches-an-id-with-quotes](bugs/state/quoted-key-matches-an-id-with-quotes.md), [cpp-read-by-empty-id-gives-a-record](bugs/clients/cpp-read-by-empty-id-gives-a-record.md) | Missing calls: no ID has quotes or is empty. A test even demanded the first. | Only their own tests. |
+| [cli-append-fails-after-it-landed](bugs/clients/cli-append-fails-after-it-landed.md), [cli-doubt-is-not-at-the-end](bugs/workflows/cli-doubt-is-not-at-the-end.md), [erase-outlasts-its-timeout](bugs/erasures/erase-outlasts-its-timeout.md) | No checker uses the command line, or judges how long a call takes. | Only their own tests. |
 
 ## The excuses
 

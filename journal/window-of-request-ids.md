@@ -25,7 +25,7 @@ These were rejected on paper:
 - **A release appends a hidden record.** Then no release could make a tag new at once, and one more rule would go. But programs must not meet that record, and a tag has one marker. Once the record was trimmed, `if_last` and reads would need the number before it too, in the index, the held file and the backups. One date in the stored hold does the same job.
 - **A full disk raises the metalog's ID point.** One full replica would end the window of every shard, just when all callers are retrying, and clients would take new dates and repeat.
 - **`retention.size` counts the window's IDs.** It would delete records to make room for the IDs of deleted ones, and sooner than the same setting did before. The setting has never counted the index.
-- **`retention.ids` in the declared policy**, so that the longest applies. That changes the layout of an entry, of snapshots and of `status`, for a setting that deletes no record. The leader's applied, [which was a bug](bugs/records.md#shorter-window-of-ids-applies-unnoticed).
+- **`retention.ids` in the declared policy**, so that the longest applies. That changes the layout of an entry, of snapshots and of `status`, for a setting that deletes no record. The leader's applied, [which was a bug](bugs/records/shorter-window-of-ids-applies-unnoticed.md).
 - **Records' times as the window's clock.** A wall clock that jumps ahead would end the window. The leader counts its own awake time, and stops while its last tick is uncommitted.
 
 ## What the random runs found

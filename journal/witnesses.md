@@ -19,7 +19,7 @@ Only the last was built.
 
 ## Who must answer
 Up to nine nodes are asked, and the leader waits for all but f. In a cluster of that size, f+1 replicas of every shard then halt.
-But other loops would go on. So after an election by all, the leader [serves nothing](bugs/ordering.md#shards-without-a-witness-follow-a-shortened-metalog) until half of the witnesses follow the metalog, or [as many as the promises leave up](bugs/records.md#restart-without-the-largest-zone-serves-nothing).
+But other loops would go on. So after an election by all, the leader [serves nothing](bugs/ordering/shards-without-a-witness-follow-a-shortened-metalog.md) until half of the witnesses follow the metalog, or [as many as the promises leave up](bugs/records/restart-without-the-largest-zone-serves-nothing.md).
 
 A commit is a prefix, so a cut that waited for dead witnesses would block the very entries that replace them. So a witness gets 150 ms, and only 3 ms once half have answered, which keeps a paused group from holding up the order.
 

@@ -1,22 +1,22 @@
 # Bugs
 
-Each file in this folder has the bugs of one area, under the names of their cases. A note says how the bug showed, its cause, the fix, what that cost, and its test.
+Each folder here is an area, with one file for each bug, which is named after its case. A note says how the bug showed, its cause, the fix, what that cost, and its test.
 
-- [backups](backups.md): Backups and restores.
-- [cancels](cancels.md): Cancels and undos.
-- [clients](clients.md): The clients and the command line.
-- [disks](disks.md): Disks and files.
-- [dispatcher](dispatcher.md): The dispatcher.
-- [erasures](erasures.md): Erasures.
-- [lifetime](lifetime.md): Trims, holds and forgetting.
-- [operations](operations.md): The operator's tasks.
-- [ordering](ordering.md): Ordering and failover.
-- [quotas](quotas.md): Quotas and floods.
-- [records](records.md): Appends and reads.
-- [security](security.md): Tokens, tenants and guards.
-- [state](state.md): Keys, locks and queues.
-- [upgrades](upgrades.md): Upgrades.
-- [workflows](workflows.md): Workflows.
+- [backups](backups): Backups and restores.
+- [cancels](cancels): Cancels and undos.
+- [clients](clients): The clients and the command line.
+- [disks](disks): Disks and files.
+- [dispatcher](dispatcher): The dispatcher.
+- [erasures](erasures): Erasures.
+- [lifetime](lifetime): Trims, holds and forgetting.
+- [operations](operations): The operator's tasks.
+- [ordering](ordering): Ordering and failover.
+- [quotas](quotas): Quotas and floods.
+- [records](records): Appends and reads.
+- [security](security): Tokens, tenants and guards.
+- [state](state): Keys, locks and queues.
+- [upgrades](upgrades): Upgrades.
+- [workflows](workflows): Workflows.
 
 These entries sum them up:
 

@@ -147,7 +147,7 @@ TEST_P(Packing, GoesOnThoughOneSweepFollowsAnother) {
   EXPECT_TRUE(rig.holds_all());
 }
 
-// A known issue: see journal/bugs/disks.md#bad-sectors-in-packed-segments-stop-shards.
+// A known issue: see journal/bugs/disks/bad-sectors-in-packed-segments-stop-shards.md.
 TEST_P(Packing, IsNotExpectedToMendTwoUnreadableMapsInPlace) {
   pack();
   rig.host.disk().options.unreadable =

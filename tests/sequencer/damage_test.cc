@@ -132,7 +132,7 @@ TEST(DamageInTheLastChunks, LosesNothingWhileEachHasOneCopy) {
   }
 }
 
-// A known issue: see journal/bugs/ordering.md#bad-sectors-on-every-sequencer.
+// A known issue: see journal/bugs/ordering/bad-sectors-on-every-sequencer.md.
 TEST(DamageInTheLastChunks, BadSectorsInDifferentPlacesAreExpectedToWaitForAnOperator) {
   Damage damage(2, 4);
   damage.rig.world.run_for(20ms);

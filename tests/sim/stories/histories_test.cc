@@ -361,7 +361,7 @@ TEST_F(OneSequencer, ANodeThatWasAddedAndNeverUsedConsentsWithItsEmptyDisk) {
   EXPECT_THAT(first.health().problem, HasSubstr("its folder is empty"));
 }
 
-// A known issue: see journal/bugs/operations.md#added-node-keeps-a-lone-sequencer-from-leading.
+// A known issue: see journal/bugs/operations/added-node-keeps-a-lone-sequencer-from-leading.md.
 TEST_F(OneSequencer, ANodeThatHasRegisteredButSavedNothingIsExpectedToNeedAnExcuse) {
   const Node& added = cluster.add_node(Role::kStorage);
   added.crash();

@@ -317,7 +317,7 @@ TEST_P(QuotasBesideADeadShard, GiveTheOtherShardsBytesBackAndAreExactOnItsReturn
   EXPECT_THAT(usage().stored_bytes / kRecordBytes, about(15));
 }
 
-// A known issue: see journal/bugs/lifetime.md#trim-beside-a-dead-shard-uncounts-held-records.
+// A known issue: see journal/bugs/lifetime/trim-beside-a-dead-shard-uncounts-held-records.md.
 TEST_P(QuotasBesideADeadShard, AreExpectedToKeepOlderTrimmedBytesOfOtherShards) {
   limit_bytes();
   add(40, cluster.tag_on(1, "acme/plain"), kNone);
