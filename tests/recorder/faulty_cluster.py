@@ -21,6 +21,8 @@ import time
 import urllib.request
 from pathlib import Path
 
+import harsh_faults
+
 BIN = os.path.abspath(os.environ.get("METALOG_BINARY", "build/bin/metalog"))
 
 STOPPED = rb"has seen entries|the sequencers' metalog (ends|has lost|differs)"
@@ -141,8 +143,7 @@ class Node:
             self.process.wait()
         self.process = None
 
-    def lose_power(self, running_for=0):
-        """What wasn't synced is gone. A node that runs on meanwhile sees its writes and syncs fail."""
+    def break_disk(self):
         for _, path in self.layers:
             assert os.path.ismount(path) and os.major(os.stat(path).st_dev) == 7, (
                 "not one of this run's loop devices"
@@ -150,6 +151,10 @@ class Node:
             folder = os.open(path, os.O_RDONLY)
             fcntl.ioctl(folder, 0x8004587D, struct.pack("I", 2))  # EXT4_IOC_SHUTDOWN, with no flush
             os.close(folder)
+
+    def lose_power(self, running_for=0):
+        """What wasn't synced is gone. A node that runs on meanwhile sees its writes and syncs fail."""
+        self.break_disk()
         if running_for and self.process:
             time.sleep(running_for)
             if (self.process.poll() or 0) > 0:  # It may give up, but not crash.
@@ -206,7 +211,9 @@ class Cluster:
         for path, value in (shape["set"] | retention).items():
             tables.setdefault(path.split(".")[0], {})[path.split(".")[1]] = value
         if shape["continuous"]:
-            tables["backup"] = {"url": folder + "/bucket", "sweep": "1s"}
+            tables["backup"] = {"url": folder + "/bucket", "sweep": "1s", "keep": shape["keep"] or "24h"}
+            os.mkdir(folder + "/bucket")
+            sh("mount", "-t", "tmpfs", "-o", "size=1g", "none", folder + "/bucket")
         self.tables, self.retired, self.counted = tables, [], {}
         self.restored = []  # The last record of each backup that a fault has restored, and its life.
         self.write_config()
@@ -318,7 +325,11 @@ class Cluster:
                     [BIN, "member", "excuse", name, "--config", self.config], capture_output=True, timeout=60
                 )
             # A sequencer that started during a replacement has read the old node in its file.
-            if any(f" {n.name} is in the leading sequencer's file" in done.stderr for n in self.retired):
+            # The cluster must serve before that restart, which could otherwise hide a stall.
+            if (
+                any(f" {n.name} is in the leading sequencer's file" in done.stderr for n in self.retired)
+                and not self.try_everything()
+            ):
                 print("The leader is restarted, since its file names a replaced node.", flush=True)
                 self.leader().stop(signal.SIGTERM)
             time.sleep(0.5 if good < 2 else 0)
@@ -335,8 +346,10 @@ class Cluster:
 
     def close(self):
         for node in self.nodes + self.retired:
+            node.layers and subprocess.run(["fsfreeze", "-u", node.disk], capture_output=True)
             node.stop()
             node.unmount()
+        subprocess.run(["umount", "-l", self.dir + "/bucket"], capture_output=True)
 
 
 def flip_bits(folder, rng):
@@ -436,8 +449,8 @@ def restore(c, rng, note):
     resume_functions(c)
 
 
-def forget_newest_entries(c, rng, note):
-    """C23: every sequencer loses its newest entries. Witnesses give them back, or else the cluster stops
+def forget_newest_entries(c, rng, note, stalled=()):
+    """A12: every sequencer loses its newest entries. Witnesses give them back, or else the cluster stops
     until the true folders are back.
     """
 
@@ -448,25 +461,43 @@ def forget_newest_entries(c, rng, note):
             n.layers and sh("sync", "-f", n.data)
 
     def has_stopped():
-        return any(re.search(STOPPED, Path(n.disk + ".log").read_bytes()[at:]) for n, at in logged.items())
+        texts = [Path(n.disk + ".log").read_bytes()[at:] for n, at in logged.items()]
+        return any(re.search(STOPPED, text) for text in [*texts, said.encode()])
 
     sequencers = c.of("sequencer")
     [n.send(signal.SIGSTOP) for n in sequencers]
     time.sleep(0.05)
     [sh("cp", "-a", "--sparse=always", n.data, n.disk + ".old") for n in sequencers]
     [n.send(signal.SIGCONT) for n in sequencers]
-    time.sleep(rng.choice([0.005, 0.02, 0.1, 0.5]))
+    time.sleep(rng.choice([0, 0.01]) * bool(stalled))
+    [n.send(signal.SIGSTOP) for n in stalled]
+    time.sleep(rng.choice([0.005, 0.02, 0.1, 0.5] + [1.5, 4] * bool(stalled)))
     [n.send(signal.SIGSTOP) for n in sequencers]
     [n.stop() for n in sequencers]
     [sh("cp", "-a", "--sparse=always", n.data, n.disk + ".true") for n in sequencers]
     put_back(".old")
-    logged, end = {n: os.path.getsize(n.disk + ".log") for n in c.nodes}, time.monotonic() + 30
+    logged, end = (
+        {n: os.path.getsize(n.disk + ".log") for n in c.of("storage", "sequencer")},
+        time.monotonic() + 30,
+    )
     killed = rng.sample(c.of("storage", "engine", "relay"), rng.choice([0, 1, 2]))
-    [n.stop() for n in killed]
+    if stalled:  # They lose their power, perhaps with all others, and come back late.
+        killed = [n for n in rng.choice([killed, c.of("storage", "engine", "relay")]) if n not in stalled]
+        [n.lose_power() for n in stalled]
+    [n.lose_power() for n in killed]
     [n.start() for n in sequencers + killed]
-    serves = False
+    for n in stalled:
+        time.sleep(rng.choice([0, 0.3, 1.5]))
+        n.start()
+    serves, said = False, ""
     while not serves and not has_stopped() and time.monotonic() < end:
-        serves = c.cli("tail", "--timeout", "1").returncode == 0
+        for n in c.of("engine", "relay"):  # One that has seen a command which no witness took halts.
+            n.process.poll() == 3 and n.start()
+        done = c.cli("tail", "--timeout", "1")
+        serves, said = done.returncode == 0, done.stderr
+    time.sleep(1 * bool(stalled))
+    for n in c.of("engine", "relay"):
+        n.process.poll() == 3 and n.start()
     if is_stopped := has_stopped():
         time.sleep(0.5)
         for n in c.nodes:
@@ -477,14 +508,14 @@ def forget_newest_entries(c, rng, note):
         [n.start() for n in c.nodes]
     note(
         op="met" if serves or is_stopped else "problem",
-        promise="C23 (stopped)" if is_stopped else "C23",
+        promise="A12 (stopped)" if is_stopped else "A12",
         text="it neither serves nor says why",
     )
     [shutil.rmtree(n.disk + suffix) for n in sequencers for suffix in (".old", ".true")]
 
 
 def resume_functions(c):
-    for _ in range(4 * (c.shape["flows"] or c.shape["limits"])):
+    for _ in range(4 * (c.shape["flows"] or c.shape["limits"] or c.shape["gateway"])):
         if c.cli("functions", "resume").returncode == 0:
             break
 
@@ -588,7 +619,9 @@ def one_fault(c, rng, note):
         + ["clock"] * 3 * c.shape["clocks"]
         + ["flip"] * 4 * c.shape["flips"]
     )
-    kind = rng.choice(c.shape.get("only") or kinds)
+    kind = rng.choice(c.shape.get("only") or kinds + harsh_faults.kinds(c.shape) * 2)
+    if kind in harsh_faults.kinds(dict(power=1, flips=1, continuous=1)):
+        return harsh_faults.make(c, rng, note, kind, rng.choice([0.1, 0.4, 1, 2.5]))
     some = rng.sample(c.nodes, rng.choice([1, 1, 2, 3]))
     if rng.random() < 0.3:
         some = [c.leader()] + [n for n in some[1:] if n.role != "sequencer"]

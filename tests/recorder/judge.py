@@ -9,6 +9,8 @@ import re
 import statistics
 import sys
 
+import chosen_calls
+import gateway_calls
 import limit_calls
 import object_calls
 import workflow_calls
@@ -307,6 +309,14 @@ class Checker(Log):
             )
             self.need(not last or last > life.forgotten(e["t0"]), "L9", "the tag was forgotten")
             self.need(not kept, "C9", f"a conflict for the retry of {kept}")
+            for twin in twins if e["outcome"] == "not_applied" and "upgrade" not in self.shape else []:
+                for further in set(also) & set(self.log[twin][ALSO]) - self.unsure if twin <= floor else []:
+                    self.need(
+                        self.life(further).lost_after(twin) < e["t1"]
+                        or self.life(tag).may_be_erased(twin, e["t1"]),
+                        "L11 (conflicts)",
+                        f"a conflict for the retry of {twin}, which {further} keeps",
+                    )
             if missing := e.get("missing"):
                 self.need(
                     [r[SEQ] for r in missing] == self.between(tag, e["if_last"], last)
@@ -781,6 +791,8 @@ class Checker(Log):
         object_calls.check(self)
         workflow_calls.check(self)
         limit_calls.check(self)
+        chosen_calls.check(self)
+        gateway_calls.check(self)
         for e in self.ops["restore.said"][
             : 1 + sum(e["t1"] > 0 for e in self.ops["restore.said"])
         ]:  # Later ones meet another history's folders.

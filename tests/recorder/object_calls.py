@@ -18,7 +18,7 @@ from model import NEVER, AtLeast, group, may_apply
 now = time.monotonic
 PREFIX, INITIAL = "xo/key/", [0, "", ""]
 KEYS = ["a!", "b", "c", "d", "e!", "f", "g"]  # Those with "!" get erased.
-QUEUES, LOCKS, ATTEMPTS = ["xo/queue/0", "xo/queue/1"], ["xo/lock/0", "xo/lock/1"], 3
+QUEUES, LOCKS, ATTEMPTS = ["xo/queue/0", "xo/queue/1", "xo/queue/backlog"], ["xo/lock/0", "xo/lock/1"], 3
 BUSY = ("unavailable", "overloaded", "disk_full")
 
 
@@ -132,7 +132,8 @@ class User:
         puts += [self.new_put(name) for _ in range(self.rng.choice([not puts, 2, 6]))]
         self.rng.shuffle(puts)
         jobs = [self.m.NewJob([id], id, delay) for _, id, delay in puts]
-        e = self.call("queue.put_many", lambda: self.m.Queue(self.me.sdk, name).put_many(jobs), queue=name)
+        queue, ids = self.m.Queue(self.me.sdk, name), [job.id for job in jobs]
+        e = self.call("queue.put_many", lambda: queue.put_many(jobs), queue=name, ids=ids)
         named = re.search(r"every job is put, except for the IDs (.*?): ", e.get("message", ""))
         for _, id, delay in puts:
             if "ok" in e or (named and f'"{id}"' not in named[1]):
@@ -154,7 +155,7 @@ class User:
             self.me.write(op="queue.settle", how="ack", seconds=0, **answer)
 
     def use_queues(self):
-        rng, name = self.rng, self.rng.choice(QUEUES)
+        rng, name = self.rng, self.rng.choice(QUEUES[:2])
         in_batches = "upgrade" not in self.me.c.shape and rng.random() < 0.25
         if rng.random() < 0.65 - 0.25 * in_batches:
             if in_batches:
@@ -184,6 +185,50 @@ class User:
             self.settle(job, "ack") if x < 0.65 else self.settle(
                 job, "retry", rng.choice([0, 0.4])
             ) if x < 0.85 else None
+
+    def use_backlog(self):
+        """Thousands of jobs await a retry, so that the queue parks them. Some are acknowledged late."""
+        rng, name = self.rng, QUEUES[2]
+        queue = self.m.Queue(self.me.sdk, name)
+        if self.me.count < 3500:
+            delays = rng.choice([[0], [0], [0.2], [0.2, 1.5, 5]] if not self.me.c.shape["clocks"] else [[0]])
+            jobs = [self.m.NewJob([id], id, rng.choice(delays)) for id in (self.id() for _ in range(100))]
+            e = self.call(
+                "queue.put_many", lambda: queue.put_many(jobs), queue=name, ids=[it.id for it in jobs]
+            )
+            answer = {key: e[key] for key in ("ok", "error", "outcome") if key in e} | dict(
+                t0=e["t0"], t1=e["t1"]
+            )
+            for job in jobs:
+                self.me.write(op="queue.put", queue=name, id=job.id, delay=job.delay, **answer)
+        jobs = self.take(name, 100, 0.3, 4)
+        again = [
+            (job, rng.uniform(2, 25)) for job in jobs if rng.random() < [0.95, 0.6, 0.1][job.attempt - 1]
+        ]
+        query = dict(name=name, action="retry")
+        requests = [
+            self.m.request.api(
+                "POST", "/v1/queues/settle", dict(query, receipt=job.receipt, delay=round(after, 3))
+            )
+            for job, after in again
+        ]
+        t0, results, t1 = now(), self.me.sdk.gather(requests), now()
+        for (job, after), result in zip(again, results, strict=True):
+            answer = (
+                dict(error=result.code, outcome=result.outcome)
+                if isinstance(result, Exception)
+                else dict(ok=None)
+            )
+            answer |= dict(queue=name, id=job.id, receipt=job.receipt, t0=t0, t1=t1)
+            self.me.write(op="queue.settle", how="retry", seconds=after - 0.001, **answer)
+        self.taken += [job for job, _ in again]
+        receipts = {job.receipt for job, _ in again}
+        done = [job for job in jobs if job.receipt not in receipts][:97] + rng.sample(
+            self.taken, min(len(self.taken), 3)
+        )
+        done and self.ack_many(done)
+        if rng.random() < 0.05:
+            self.call("queue.size", lambda: queue.size().depth, queue=name)
 
     def use_locks(self):
         rng, name, lease = self.rng, self.rng.choice(LOCKS), self.rng.choice([0.2, 0.5, 1.5])
@@ -224,7 +269,9 @@ def run(c, seed, shared):
     from log_calls import Caller
 
     steps, failed = (
-        [User.follow] + [User.use_keys] * 6 + [User.use_queues] * 4 + [User.use_locks] * 4,
+        [User.use_backlog] * 3
+        if c.shape["backlog"]
+        else [User.follow] + [User.use_keys] * 6 + [User.use_queues] * 4 + [User.use_locks] * 4,
         threading.Event(),
     )
     threading.excepthook = lambda problem: (threading.__excepthook__(problem), failed.set())
@@ -251,11 +298,11 @@ def finish(caller):
     user = User(caller)
     read_keys(caller)
     for name in [*QUEUES, *(q + "/$dead" for q in QUEUES)] * caller.c.shape["objects"]:
-        queue, end = user.m.Queue(caller.sdk, name), now() + 15
+        queue, end = user.m.Queue(caller.sdk, name), now() + 30
         while (size := queue.size()).depth and now() < end:
-            for job in user.take(name, 100, 0.3, 30):
-                user.settle(job, "ack")
-                end = now() + 15
+            if jobs := user.take(name, 100, 0.3, 30):
+                [user.settle(job, "ack") for job in jobs] if len(jobs) < 10 else user.ack_many(jobs)
+                end = now() + 30
         caller.write(
             op="queue.drained", queue=name, depth=size.depth, left=len(user.take(name, 1, 0, 30)), t1=now()
         )
@@ -273,7 +320,7 @@ def drain_restored(caller):
     import metalog
 
     for name in QUEUES:
-        ids, end = [], now() + 20
+        ids, end = [], now() + 20 + 40 * caller.c.shape["backlog"]
         jobs = metalog.Queue(caller.sdk, name, attempts=ATTEMPTS)
         for queue in jobs, jobs.dead_letters:
             while queue.size().depth and now() < end:
@@ -383,8 +430,9 @@ def check_keys(c, need):
         ):
             first, second = sorted(names, key=counted.get)[:2]
             need(
-                counted[second] > c.window_after(c.passed_after(c.floor(runs[first]["t1"]) + 1)),
-                "O2",
+                "upgrade" in c.shape  # Chosen IDs count only from the finalizing on.
+                and counted[second] > c.window_after(c.passed_after(c.floor(runs[first]["t1"]) + 1)),
+                "O2/L26",
                 "a repeat within the window counted",
                 calls,
                 runs[first],
@@ -537,6 +585,9 @@ def check_queues(c, need):
             )
             need(b["take"]["t1"] > leased_until(a), "O11/O14", "delivered during another's lease", a, b)
             for x in a["settles"]:
+                if x["how"] == "retry" and "ok" in x and x["t1"] < a["take"]["t0"] + a["take"]["lease"]:
+                    is_due = b["take"]["t1"] > x["t0"] + x["seconds"] - 0.003 or c.shape["clocks"]
+                    need(is_due, "O13 (retry)", "delivered before its retry was due", a, b)
                 need(
                     "ok" not in x or x["how"] != "ack" or x["t1"] > b["take"]["t0"],
                     "O11 (ack)",
@@ -628,6 +679,44 @@ def check_queues(c, need):
                 "an ID is refused, and no dead letter of it was acknowledged",
                 e,
             )
+    for e in c.ops["queue.size"]:
+        acks = [
+            (x, d["id"])
+            for d in given
+            if d["take"]["queue"] == e["queue"]
+            for x in d["settles"]
+            if x["how"] == "ack"
+        ]
+        mine = [x for x in c.ops["queue.put"] if x["queue"] == e["queue"]]
+        gone = {id for x, id in acks if x["t0"] < e["t1"]} | {
+            d["id"] for d in given if "$" in d["take"]["queue"]
+        }
+        least = len({x["id"] for x in mine if "ok" in x and x["t1"] < e["t0"]} - gone)
+        most = len(
+            {x["id"] for x in mine if x["t0"] < e["t1"]}
+            - {id for x, id in acks if "ok" in x and x["t1"] < e["t0"]}
+        )
+        "ok" in e and need(
+            least <= e["ok"] <= most, "O13/O20 (size)", f"it must be from {least} to {most}", e
+        )
+        c.met["O20 (parked)"] += least > 4096
+    for e in c.ops["queue.put_many"]:
+        earlier = {id: [x for x in puts[id] if x["t0"] < e["t0"]] for id in e["ids"]}
+        seqs = {id: {d["seq"] for d in by_id.get(id, []) if "$" not in d["take"]["queue"]} for id in e["ids"]}
+        for id, is_duplicate in zip(e["ids"], e.get("ok", []), strict=False):
+            if (
+                any("ok" in x for x in earlier[id])
+                and len(seqs[id]) == 1
+                and c.window > 100
+                and not c.restores
+            ):
+                need(is_duplicate, "O18", f"{id} had been put", e, earlier[id])
+        # An SDK's own retry meets its first attempt's jobs, so only new jobs of one call are judged.
+        if all(len(puts[id]) == 1 for id in e["ids"]) and c.ops["queue.drained"]:
+            is_given = [id in by_id for id in e["ids"]]
+            need(len(set(is_given)) == 1, "O18 (together)", "only some new jobs were put", e, is_given)
+            row = [min(seqs[id]) - at for at, id in enumerate(e["ids"]) if seqs[id]]
+            need(len(set(row)) <= 1, "O18 (in order)", "new jobs don't stand in a row", e, seqs)
     for e in c.ops["queue.restored"]:
         for id, calls in puts.items():
             acks = [(x, d) for d in by_id.get(id, []) for x in d["settles"] if x["how"] == "ack"]

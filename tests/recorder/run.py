@@ -23,7 +23,9 @@ import types
 from functools import partial
 from pathlib import Path
 
+import chosen_calls
 import faulty_cluster
+import gateway_calls
 import limit_calls
 import log_calls
 import object_calls
@@ -96,6 +98,9 @@ def draw_shape(rng, overrides):
             settings[key] = rng.choice(values)
     if overrides.get("cold"):
         settings |= COLD
+    keep = random.Random(str(rng.getstate())).choice(
+        [None, "2s", "8s"]
+    )  # So that bases are renewed, and points expire.
     quiet = not bench and rng.random() < 0.3  # So few callers that trims reach the very tail.
     return (
         dict(
@@ -140,6 +145,11 @@ def draw_shape(rng, overrides):
             standby=rng.random() < 0.6,
             deploys=rng.random() < 0.5,
             resumed=0,
+            keep=keep,
+            gateway=False,
+            backlog=False,
+            chosen=rng.random() < 0.7 and "upgrade" not in overrides,
+            languages=rng.choice([["python"], ["typescript"], ["typescript"], ["python", "typescript"]]),
         )
         | overrides
         | dict(set=settings | overrides.get("set", {}))
@@ -195,6 +205,10 @@ def make_room_for_holds(c, shared, first, bench):
     request = log_calls.metalog.request
     refusals = first.sdk.gather(request.append(f"room/{n}", b"", hold=True) for n in range(200))
     if any("held records take half" in getattr(it, "message", "") for it in refusals):
+        # Nothing else may be wrong, since the trim could hide that.
+        for result in first.sdk.gather(request.latest(f"room/{n}") for n in range(200)):
+            if isinstance(result, Exception):
+                first.write(op="problem", promise="HEAL", text=f"a read with full disks: {result}", t1=0)
         first.write(op="met", promise="L19", t1=0)
         tags = [it.tag for it in first.sdk.held()]
         release_all(first.sdk, [tag for tag in tags if not tag.startswith(("x", "l/", "$"))])
@@ -219,6 +233,7 @@ def read_everything(c, seed, shared, round, as_of=None):
         for tag in sorted(tags)[(n + round) % len(c.engines) :: len(c.engines)]:
             if not last.pages(10000, tag=tag, limit=1000):
                 return [("HEAL", f"the final read of {tag} on engine{n} failed: {last.event}")]
+    c.shape["chosen"] and not as_of and chosen_calls.repeat_all(last, holds_nothing=round == 5)
     return []
 
 
@@ -278,7 +293,7 @@ def back_up(c, rng, note, end, made):
 
 def search_standby(c, site, note):
     if (done := site.catch_up(60)).returncode:
-        return [("P35", "the standby doesn't catch up: " + done.stderr[-300:])]
+        return [("P37", "the standby doesn't catch up: " + done.stderr[-300:])]
     folders, end = [f"{site.dir}/{n.name}" for n in c.of("storage")], time.monotonic() + 60
     while (found := log_calls.search(c, folders, erased_secrets(c, 1e18))) and time.monotonic() < end:
         time.sleep(0.5)
@@ -300,10 +315,11 @@ def restore_points(c, seed, shared, first, rng, note, site):
     ended, problems = time.monotonic(), []
     if site:
         if (done := site.catch_up(60)).returncode:
-            return [("P35", "the standby doesn't catch up: " + done.stderr[-300:])]
+            return [("P37", "the standby doesn't catch up: " + done.stderr[-300:])]
         problems = restore(c, seed, shared, first, [], 0, ended, site=site)
-        problems or first.write(op="met", promise="P35 (forced)", t1=0)
-    for upto in (rng.randint(tail // 2, tail), rng.randint(tail // 4, tail // 2)):
+        problems or first.write(op="met", promise="P38 (forced)", t1=0)
+    late = [tail - rng.randrange(20)] * bool(c.shape["keep"])
+    for upto in [*late, rng.randint(tail // 2, tail - 20), rng.randint(tail // 4, tail // 2)][:2]:
         words = [c.dir + "/bucket", "--upto", str(upto)]
         check = subprocess.run(
             [faulty_cluster.BIN, "restore", *words, "--check"], capture_output=True, text=True
@@ -378,6 +394,7 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None
             [log_calls.metalog.Entry(b"", e["entries"][0][0], [])],
             if_last=1 + (e["tag"] == "x/h/0"),
         )
+    c.shape["chosen"] and chosen_calls.repeat_all(new, made[2])
     if made[2] < seen:
         try:
             problems.append(("P24", f"a client that saw {seen} is given the tail {witness.tail()}"))
@@ -477,6 +494,8 @@ def run(folder, seed, shape, seconds):
             objects=object_calls.run,
             flows=workflow_calls.run,
             limits=limit_calls.run,
+            chosen=chosen_calls.run,
+            gateway=gateway_calls.run,
         )
         callers += [
             multiprocessing.Process(target=job, args=(c, seed, shared))
@@ -484,6 +503,7 @@ def run(folder, seed, shape, seconds):
             if shape[key]
         ]
         shape["limits"] and limit_calls.prepare(first)
+        shape["gateway"] and gateway_calls.prepare(first)
         servers = shape["flows"] and workflow_calls.Servers(c, first)
         [job.start() for job in jobs + callers]
         jobs += callers
@@ -517,7 +537,7 @@ def run(folder, seed, shape, seconds):
         others.append(threading.Thread(target=c.watch_counters, args=(shared.stop,), daemon=True))
         [thread.start() for thread in others]
         while time.monotonic() < end:
-            time.sleep(rng.choice([0.2, 1, 2]))
+            time.sleep(rng.choice([0.2, 1, 2]) * (5 if shape["gateway"] else 1))
             if shape.get("only") != ["none"]:
                 faulty_cluster.one_fault(c, rng, note)
             if site:
@@ -537,7 +557,7 @@ def run(folder, seed, shape, seconds):
             return [
                 ("HEAL", "not healthy 60 s after the last fault: " + c.cli("status", "--check").stderr[-400:])
             ] + [("CRASH", text) for text in c.exits[:3]]
-        [job.join(110 if shape["limits"] else 40) for job in callers]
+        [job.join(110 if shape["limits"] or shape["gateway"] else 40) for job in callers]
         if any(job.exitcode != 0 for job in callers) or not all(job.is_alive() for job in jobs[:3]):
             raise RuntimeError("a recorder failed, or didn't end")
         if servers and not problems:

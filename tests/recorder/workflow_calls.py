@@ -78,6 +78,12 @@ def serve(folder, port, code, token, *engines):
             note("bank", name=name, key=key)
             raise OSError("the bank is closed")
 
+        def flaky(name, key):
+            note("bank", name=name, key=key)
+            if random.random() < 0.5:
+                raise random.choice([OSError("flaky"), workflow.RetryAfter(0.3)])
+            return os.urandom(4).hex()
+
         def put_back(key, done):
             note("put back", key=done.key, value=done.value)
 
@@ -101,6 +107,8 @@ def serve(folder, port, code, token, *engines):
                     raise
                 except workflow.TerminalError:
                     saw(name, "gave up")
+            elif what == "flaky":
+                saw(name, context.step(name, partial(flaky, name), backoff=(0.2, 0.8)))
             elif what == "stock":
                 saw(
                     name,
@@ -199,8 +207,10 @@ class Servers:
         with open(f"{self.c.dir}/server{n}.log", "a") as log:
             self.processes[n] = subprocess.Popen(
                 [
-                    sys.executable,
-                    __file__,
+                    *dict(
+                        python=[sys.executable, __file__],
+                        typescript=["node", os.path.dirname(__file__) + "/server.mjs"],
+                    )[random.choice(self.c.shape["languages"])],
                     self.c.dir,
                     str(8000 + n),
                     random.choice(self.codes),
@@ -281,6 +291,8 @@ def run(c, seed, shared):
                         "child",
                         "checkpoint",
                         "patch",
+                        *["flaky"] * ("upgrade" not in c.shape),
+                        *["fan", "fan", "race"] * (c.shape["languages"] == ["typescript"]),
                     ],
                     k=rng.choice([2, 4, 7]),
                 ),
@@ -291,7 +303,7 @@ def run(c, seed, shared):
             signals = [
                 (event, f"{event}{n}")
                 for event, what in (("money", "wait"), ("tip", "hurry"))
-                for n in range(steps.count(what))
+                for n in range(steps.count(what) + steps.count("race") * (what == "hurry"))
             ]
             actions = (
                 signals + rng.sample(signals, len(signals) // 2) + [("cancel", None)] * (rng.random() < 0.25)
@@ -390,8 +402,8 @@ def check_cancels(need, cancels, banks, saws, ended):
         # No run can begin a step before one has seen the outcome of the step before it.
         begun = first_seen.get((e["round"], n - 1), 0)
         for cancel in cancels if what != "undo" else []:
-            if cancel.get("ok") and (cancel["stop_steps"] or what == "charge"):
-                promise = "W24" if what == "charge" else "W23 (stop_steps)"
+            if cancel.get("ok") and (cancel["stop_steps"] or what.startswith("charge")):
+                promise = "W24" if what.startswith("charge") else "W33"
                 need(
                     begun < cancel["t1"], promise, "a step that began after its cancel was called", e, cancel
                 )
@@ -408,13 +420,32 @@ def check_closing(need, signals, closings, got, kept_until):
             if "ok" in e and e["t1"] < kept_until:
                 need(
                     e["ok"] == (value in got),
-                    "W5 (drained)",
+                    "W32 (drained)",
                     "a signal isn't either taken or refused",
                     e,
                     got,
                 )
         if min(e["t0"] for e in calls) > closed:
-            need(value not in got, "W5 (closed)", "a signal was taken after the closing", calls, closings)
+            need(value not in got, "W32 (closed)", "a signal was taken after the closing", calls, closings)
+
+
+def check_pauses(need, records):
+    """No claim of a step follows the start of its pause sooner than that pause's length."""
+    for at, r in enumerate(records):
+        round, is_pause, rest = r["id"].partition("pause/")
+        if is_pause:
+            claims = [x for x in records[at:] if x["id"].startswith(f"{round}call/{rest[:16]}")]
+            claims = [x for x in claims if not json.loads(x["data"]).get("stop")]  # Those call nothing.
+            fields = json.loads(r["data"])
+            need(75 <= fields["ms"] <= 1000, "W31", "a pause's length is outside its backoff", r)
+            if claims:
+                need(
+                    claims[0]["time"] >= r["time"] + fields["ms"] - 5,
+                    "W31",
+                    "a call in a pause",
+                    r,
+                    claims[0],
+                )
 
 
 def check(c):
@@ -433,7 +464,9 @@ def check(c):
         c.ops["flow.closed"] + [e for e in c.ops["flow.close"] if e.get("ok")], lambda e: e["flow"]
     )
     for e in c.ops["flow.wrong path"]:
-        need(False, "W17", "a run took another path than the recorded one", e)
+        # Old code may replay a patched history, but must then stop before it calls anything.
+        later = [x for x in banks[e["flow"]] if x["run"] == e["run"] and x["t1"] > e["t1"]]
+        need(not later, "W16/W17", "a run went on along another path than the recorded one", e, later)
     for e in c.ops["flow.left"]:
         need(not e["left"], "D1/W2", "workflows didn't end", e)
     for e in c.ops["flow.slept"] if not c.shape["clocks"] else []:
@@ -493,7 +526,9 @@ def check(c):
         inputs, results = ([r for r in records[flow] if r["id"] == id] for id in ("input", "result"))
         if len(inputs) > 1:  # Its tag was forgotten between two starts.
             need(
-                len(starts[flow]) > 1 and inputs[1]["t1"] > c.window_after(c.passed_after(inputs[0]["seq"])),
+                "upgrade" in c.shape  # Chosen IDs count only from the finalizing on.
+                and len(starts[flow]) > 1
+                and inputs[1]["t1"] > c.window_after(c.passed_after(inputs[0]["seq"])),
                 "W3/W8/D17",
                 "a workflow began twice",
                 inputs,
@@ -507,9 +542,15 @@ def check(c):
             starts[flow],
         )
         need(len(results) <= 1, "W1", "two results", results)
+        check_pauses(need, records[flow])
+        for id, some in group(records[flow], lambda r: r["id"]).items():
+            if id.startswith(("signal/money", "signal/tip", "signal/extra")) and "upgrade" not in c.shape:
+                need(len(some) == 1, "W4/L26", "a signal's ID made two records", some)
+        if len({e.get("ts") for e in saws[flow]}) > 1:
+            c.met["W2 (both SDKs)"] += 1
         for _step, seen in group(saws[flow], lambda e: (e["round"], e["name"])).items():
             need(
-                len({json.dumps(e["value"]) for e in seen}) == 1,
+                len({json.dumps(e["value"], sort_keys=True) for e in seen}) == 1,
                 "W1/W14",
                 "runs saw different outcomes",
                 seen,
@@ -648,7 +689,8 @@ def check(c):
             signals[flow],
         )
         need(
-            sum(name.startswith("charge") for _, name in calls) == plan["steps"].count("charge"),
+            sum(name.startswith("charge") for _, name in calls)
+            == plan["steps"].count("charge") + 3 * plan["steps"].count("fan"),
             "W1",
             "a charge is missing",
             flow,
