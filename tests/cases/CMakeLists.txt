@@ -26,3 +26,5 @@ foreach(script IN LISTS scripts)
   set_tests_properties(cases.${name} PROPERTIES LABELS cases TIMEOUT 900 SKIP_RETURN_CODE 77
     ENVIRONMENT METALOG_BINARY=$<TARGET_FILE:metalog>)
 endforeach()
+# The kit compiles this when a case needs it. The target only tells the linter how.
+add_executable(crash_fs EXCLUDE_FROM_ALL kit/crash_fs.cc)

@@ -1,5 +1,5 @@
-"""IDs that callers choose (L26, L27): signals, keys' operations and starts. Their records are trimmed, released,
-erased and forgotten, and they are repeated all through the run, after it, and in each restored log.
+"""IDs that callers choose (L26, L27): signals, keys' operations and starts. Their records are trimmed,
+released, erased and forgotten, and they are repeated all through the run, after it, and in each restored log.
 """
 
 import json

@@ -1,5 +1,5 @@
-"""Limited steps behind a gateway that gives calls up, holds them back and repeats them, in two processes that get
-killed and paused (D3, D16, D23). The workflows are cancelled, ended by force and erased meanwhile.
+"""Limited steps behind a gateway that gives calls up, holds them back and repeats them, in two processes that
+get killed and paused (D3, D16, D23). The workflows are cancelled, ended by force and erased meanwhile.
 """
 
 import contextlib

@@ -1,4 +1,5 @@
-"""Further faults within the promises: bad networks, hung disks, mixed copies, spoiled pages and a failing bucket."""
+"""Further faults within the promises: bad networks, hung disks, mixed copies, spoiled pages and a failing
+bucket."""
 
 import contextlib
 import json
@@ -81,8 +82,8 @@ def fill(path):
 
 
 def ail(c, rng, note):
-    """A1: f storage nodes and a minority of sequencers are half broken, until calls of every kind have succeeded
-    for some seconds.
+    """A1: f storage nodes and a minority of sequencers are half broken, until calls of every kind have
+    succeeded for some seconds.
     """
     from faulty_cluster import sh
 
@@ -191,7 +192,8 @@ def ail(c, rng, note):
 
 
 def stop_safe_node(c, rng, note):
-    """P13: some nodes are away or have just come back. Any one that `status` then calls safe to stop must be so."""
+    """P13: some nodes are away or have just come back. Any one that `status` then calls safe to stop must be
+    so."""
     if c.shape["flips"] or not c.healthy(10):
         return
     away = rng.sample(c.of("storage"), rng.choice([1, 1, 2][: c.shape["storage"]])) + rng.sample(
@@ -219,15 +221,18 @@ def stop_safe_node(c, rng, note):
             victim = rng.choice([n for n in c.nodes if n.name in names])
             victim.stop(rng.choice([signal.SIGKILL, signal.SIGTERM]))
             failure = c.try_everything()
-            story = f"{[n.name for n in away]} stopped, {[n.name for n in back]} came back, and {victim.name} was safe"
+            story = (
+                f"{[n.name for n in away]} stopped, {[n.name for n in back]} came back, and "
+                f"{victim.name} was safe"
+            )
             failure and print(story, c.cli("status").stdout, flush=True)
             note(op="problem" if failure else "met", promise="P13", text=f"{failure}: {story}")
     [n.start() for n in c.nodes if not n.process]
 
 
 def fill_all(c, rng, note):
-    """P29, A5: every storage node's disk is full, and perhaps every sequencer's, and then the power fails. Reads and
-    trims must still work.
+    """P29, A5: every storage node's disk is full, and perhaps every sequencer's, and then the power fails.
+    Reads and trims must still work.
     """
     if c.shape["flips"] or not c.healthy(10):
         return

@@ -2,7 +2,6 @@
 
 import re
 import struct
-import time
 import urllib.request
 
 from kit.case import given

@@ -38,7 +38,7 @@ struct Node {
 };
 map<uint64_t, Node> nodes;
 uint64_t next_id = 2, cap, used = 0;
-mt19937_64 rng;
+mt19937_64 rng;  // NOLINT(bugprone-random-generator-seed): main seeds it.
 bool dead = false, lies = false;
 int fd;
 FILE* trace;

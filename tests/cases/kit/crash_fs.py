@@ -38,8 +38,8 @@ class CrashDisk:
 
 
 class Ext4:
-    """Moves a stopped node's folder onto ext4, on a device whose sectors can go bad. As on a real disk, such a
-    sector fails every read until it is written whole."""
+    """Moves a stopped node's folder onto ext4, on a device whose sectors can go bad. As on a real disk, such
+    a sector fails every read until it is written whole."""
 
     def __init__(self, nodes, name):
         needs(shutil.which("mkfs.ext4") and os.path.exists("/dev/loop-control"), "ext4 and loop devices")
@@ -47,7 +47,8 @@ class Ext4:
         self.disk, self.image = CrashDisk(platter, mib=512), f"{platter}/image"
         sh(f"truncate -s 400M {self.image} && mkfs.ext4 -q -b 4096 {self.image}")
         sh(
-            f"mv {self.folder} {self.folder}.old && mkdir {self.folder} && mount -o loop {self.image} {self.folder}"
+            f"mv {self.folder} {self.folder}.old && mkdir {self.folder} && mount -o loop "
+            f"{self.image} {self.folder}"
         )
         later(lambda: (nodes.stop(), run("umount", self.folder)))
         sh(f"cp -a {self.folder}.old/. {self.folder}")

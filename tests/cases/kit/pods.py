@@ -15,6 +15,7 @@ from itertools import count
 from pathlib import Path
 
 import yaml
+
 from kit.case import BIN, given, later, must_run, needs, run, scratch, sh, spawn, until
 
 HELM = ".tools/helm/bin/helm"
@@ -59,7 +60,8 @@ class Pods:
         threading.Thread(target=self._keep_names, daemon=True).start()
 
     def apply(self, manifests):
-        """As `helm upgrade`. A running pod keeps its spec, and the kubelet updates the Secrets that it mounts."""
+        """As `helm upgrade`. A running pod keeps its spec, and the kubelet updates the Secrets that it
+        mounts."""
         (self.set,) = of_kind(manifests, "StatefulSet")
         self.secrets |= {it["metadata"]["name"]: it["stringData"] for it in of_kind(manifests, "Secret")}
         for pod in self.running:

@@ -13,6 +13,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 import metalog
+
 from kit.case import BIN, free_port, given, needs, run, scratch, spawn, until
 from kit.hosts import Local, nodes_of
 

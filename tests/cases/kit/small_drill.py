@@ -1,4 +1,5 @@
-"""The drill's hosts in small: a third of the cores, half of the times, and so a sixth of the memory and shipments.
+"""The drill's hosts in small: a third of the cores, half of the times, and so a sixth of the memory and
+shipments.
 
 Hosts 0 to 2 found the cluster, and hosts 3 to 5 can join it. The data is in memory.
 """
@@ -6,7 +7,6 @@ Hosts 0 to 2 found the cluster, and hosts 3 to 5 can join it. The data is in mem
 import json
 import os
 import re
-import subprocess
 import tempfile
 import threading
 import time
@@ -57,7 +57,7 @@ class Hosts:
         self.place["env"].update(
             METALOG_CA="ca.pem", METALOG_TOKEN=must_run(BIN, "token", *self.secret, "--all")
         )
-        sets = [word for item in (SETTINGS | (settings or {})).items() for word in ("--set", "%s=%s" % item)]
+        sets = [word for k, v in (SETTINGS | (settings or {})).items() for word in ("--set", f"{k}={v}")]
         for numbers, flags in (range(3), [*sets, *self.secret]), (range(3, 6), ["--add"]):
             roles = "storage engine" + " sequencer" * (0 in numbers)
             (self.dir / "hosts").write_text(
@@ -232,7 +232,7 @@ class Hosts:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         while True:
             sample = Counter(t=self.now())
-            for name, process in list(self.nodes.items()):
+            for name, _process in list(self.nodes.items()):
                 if name.startswith("sequencer"):
                     continue
                 try:

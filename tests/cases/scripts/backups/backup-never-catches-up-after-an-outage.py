@@ -1,6 +1,6 @@
-"""docs/backups.md: "If the bucket is down ... The backup then catches up." A shard takes 4,000 records of 2.5 kB a
-second, and the backup follows a second behind. Its folder can't be written for ten seconds. Right: within a minute
-the backup is less than five seconds behind again. --control: the outage lasts two seconds.
+"""docs/backups.md: "If the bucket is down ... The backup then catches up." A shard takes 4,000 records of 2.5
+kB a second, and the backup follows a second behind. Its folder can't be written for ten seconds. Right:
+within a minute the backup is less than five seconds behind again. --control: the outage lasts two seconds.
 With --first-copy there is no outage: `[backup]` is added once the load has run for twenty seconds.
 """
 
@@ -8,9 +8,9 @@ import os
 import sys
 import time
 
-from kit.standby import load, restart_in_turn
 from kit.case import CONTROL, given, in_time, must_run, option, run, scratch, until, verdict
 from kit.hosts import Local
+from kit.standby import load, restart_in_turn
 
 RATE, SHARDS = option("--rate", 4000), option("--shards", 1)
 IS_FIRST_COPY = "--first-copy" in sys.argv

@@ -1,7 +1,7 @@
-"""Ceph's gateway, and DigitalOcean Spaces with it, obeys If-Match on a put only if the ETag has no quotes, and
-answers the quoted one that it gave itself with 412 (block/buzz 3002, slatedb/slatedb 1818). AWS takes both. The
-proxy does the same in front of SeaweedFS. Right: the backup catches up. Or else it names If-Match as the cause,
-and its attempts don't pile up in the bucket. --control: the proxy takes both forms.
+"""Ceph's gateway, and DigitalOcean Spaces with it, obeys If-Match on a put only if the ETag has no quotes,
+and answers the quoted one that it gave itself with 412 (block/buzz 3002, slatedb/slatedb 1818). AWS takes
+both. The proxy does the same in front of SeaweedFS. Right: the backup catches up. Or else it names If-Match
+as the cause, and its attempts don't pile up in the bucket. --control: the proxy takes both forms.
 """
 
 from kit.case import CONTROL, verdict

@@ -1,7 +1,7 @@
 """Cloudflare R2 obeys If-None-Match and If-Match, which is all that docs/backups.md asks of a store. It puts
 x-amz-version-id on its answers to a put, though it keeps no versions, and answers ListObjectVersions and
-`?versionId=` with 501 (rustfs/rustfs PR 8004). The proxy does the same in front of SeaweedFS. Right: the backup
-catches up, and `restore --check` passes. --control: the proxy doesn't add that header.
+`?versionId=` with 501 (rustfs/rustfs PR 8004). The proxy does the same in front of SeaweedFS. Right: the
+backup catches up, and `restore --check` passes. --control: the proxy doesn't add that header.
 """
 
 import uuid

@@ -1,7 +1,8 @@
-"""docs/lifetime.md: "Records age only while the whole cluster serves, so neither an outage nor a wrong clock deletes
-anything." Records are kept for 20 s. A record is appended, and the operator begins a planned promotion, which
-is interrupted. The log stays stopped for 30 s, until `promote --cancel`. Right: the record is still there a few seconds
-later, since the cluster has served for less than 10 s. --control: the 30 s are an outage of the only engine.
+"""docs/lifetime.md: "Records age only while the whole cluster serves, so neither an outage nor a wrong clock
+deletes anything." Records are kept for 20 s. A record is appended, and the operator begins a planned
+promotion, which is interrupted. The log stays stopped for 30 s, until `promote --cancel`. Right: the record
+is still there a few seconds later, since the cluster has served for less than 10 s. --control: the 30 s are
+an outage of the only engine.
 """
 
 import os
@@ -9,8 +10,8 @@ import signal
 import subprocess
 import time
 
-from kit.standby import Standby, backed_up_site, client_of
 from kit.case import BIN, CONTROL, Stopwatch, given, scratch, spawn, until, verdict
+from kit.standby import Standby, backed_up_site, client_of
 from metalog import MetalogError
 
 root = scratch()

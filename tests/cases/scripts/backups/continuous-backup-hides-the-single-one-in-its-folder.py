@@ -1,11 +1,12 @@
-"""A cluster has a single backup in a folder. The operator turns the continuous backup on, with that folder as its
-place. (The other way round, `metalog backup` refuses.) A tag is then erased. Right: either `status` names the
-mistake, or the sweep takes the tag's bytes out of the folder. --control: the continuous backup gets a new folder.
+"""A cluster has a single backup in a folder. The operator turns the continuous backup on, with that folder as
+its place. (The other way round, `metalog backup` refuses.) A tag is then erased. Right: either `status` names
+the mistake, or the sweep takes the tag's bytes out of the folder. --control: the continuous backup gets a new
+folder.
 """
 
-from kit.standby import SMALL, client_of, files_with, newest_backed_up
 from kit.case import CONTROL, given, scratch, until, verdict
 from kit.hosts import Local
+from kit.standby import SMALL, client_of, files_with, newest_backed_up
 
 root, secret = scratch(), b"1 Park Row"
 single = root + "/backups"

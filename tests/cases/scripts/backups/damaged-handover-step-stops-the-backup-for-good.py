@@ -1,12 +1,12 @@
-"""docs/backups.md: "If it finds an object lost or damaged, it copies the cluster anew." A handover was once asked for
-and cancelled, which left two small objects. One gets a flipped bit, and the cluster restarts. Right: the backup goes on,
-so that a record appended afterwards can be restored. --control: no bit is flipped.
+"""docs/backups.md: "If it finds an object lost or damaged, it copies the cluster anew." A handover was once
+asked for and cancelled, which left two small objects. One gets a flipped bit, and the cluster restarts.
+Right: the backup goes on, so that a record appended afterwards can be restored. --control: no bit is flipped.
 """
 
 from pathlib import Path
 
-from kit.standby import Standby, await_backup, backed_up_site, client_of, newest_backed_up
 from kit.case import CONTROL, given, scratch, until, verdict
+from kit.standby import Standby, await_backup, backed_up_site, client_of, newest_backed_up
 
 root = scratch()
 place = root + "/backup"

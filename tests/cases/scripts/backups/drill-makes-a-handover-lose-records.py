@@ -1,14 +1,14 @@
-"""Production backs up continuously, and has a standby. Someone restores the backup on other hosts for a drill, and
-leaves `[backup]` in their file. Production goes on, and acknowledges ten more records. Later the operator checks
-the standby, and hands over to it without force. Right: either one of those commands refuses, or the new site has
-the ten records, and none of the drill's. --control: the drill's file has no `[backup]`.
+"""Production backs up continuously, and has a standby. Someone restores the backup on other hosts for a
+drill, and leaves `[backup]` in their file. Production goes on, and acknowledges ten more records. Later the
+operator checks the standby, and hands over to it without force. Right: either one of those commands refuses,
+or the new site has the ten records, and none of the drill's. --control: the drill's file has no `[backup]`.
 """
 
 import time
 
 from kit.case import CONTROL, given, scratch, until, verdict
-from kit.hosts import Local
 from kit.far_store import SMALL, Standby, await_backup, backed_up_site, client_of
+from kit.hosts import Local
 from metalog import MetalogError
 
 root = scratch()

@@ -1,8 +1,8 @@
-"""docs/standby.md: if a planned promotion doesn't happen within `--timeout`, "the command cancels, and the old
-site goes on". The store takes the command's first put, the asking, but its answer is lost, and the standby's way
-to the store is down for 8 s. Right: once that is over, either the standby is promoted or the old site serves.
-At the least, the command says that the old site may be stopped. --control: the way goes down just before that
-put arrives.
+"""docs/standby.md: if a planned promotion doesn't happen within `--timeout`, "the command cancels, and the
+old site goes on". The store takes the command's first put, the asking, but its answer is lost, and the
+standby's way to the store is down for 8 s. Right: once that is over, either the standby is promoted or the
+old site serves. At the least, the command says that the old site may be stopped. --control: the way goes down
+just before that put arrives.
 """
 
 import time

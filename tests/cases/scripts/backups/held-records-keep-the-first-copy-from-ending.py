@@ -1,15 +1,15 @@
-"""A cluster has a short retention, 100 MB of held records, and a steady load of 12 MB a second. The operator adds
-`[backup]`, and restarts the nodes one at a time. Right: the first copy ends, so that after 70 s there is a point to
-restore. At 6 MiB a second it takes 17 s. --control: only 10 MB are held.
+"""A cluster has a short retention, 100 MB of held records, and a steady load of 12 MB a second. The operator
+adds `[backup]`, and restarts the nodes one at a time. Right: the first copy ends, so that after 70 s there is
+a point to restore. At 6 MiB a second it takes 17 s. --control: only 10 MB are held.
 """
 
 import os
 import re
 import time
 
-from kit.standby import client_of, load, newest_backed_up, restart_in_turn
 from kit.case import CONTROL, given, in_time, scratch, sh, until, verdict
 from kit.hosts import Local
+from kit.standby import client_of, load, newest_backed_up, restart_in_turn
 
 RATE, HELD_MB = 5000, 10 if CONTROL else 100
 root = scratch()

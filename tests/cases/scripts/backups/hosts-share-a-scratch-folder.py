@@ -1,7 +1,7 @@
-"""docs/backups.md: `--scratch FOLDER` takes a restore's download, and the hosts needn't wait for each other. Three
-hosts that lack room name one mounted folder, and restore side by side, a moment apart. NFS doesn't pass a
-folder's lock on to other hosts, so here each such lock is granted. Right: each restore ends well,
-or says that the folder is in use. --control: each has its own folder.
+"""docs/backups.md: `--scratch FOLDER` takes a restore's download, and the hosts needn't wait for each other.
+Three hosts that lack room name one mounted folder, and restore side by side, a moment apart. NFS doesn't pass
+a folder's lock on to other hosts, so here each such lock is granted. Right: each restore ends well, or says
+that the folder is in use. --control: each has its own folder.
 """
 
 import os
@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from kit.case import BIN, CONTROL, given, run, scratch, verdict
 from kit.hosts import nodes_of
-from kit.strace import tampering
 from kit.s3_store import Site
+from kit.strace import tampering
 
 place, share = scratch() + "/backup", scratch()
 site = Site(place)

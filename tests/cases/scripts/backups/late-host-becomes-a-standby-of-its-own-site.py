@@ -1,15 +1,15 @@
-"""docs/standby.md: "A host that was down joins when you run its `metalog standby` again." A standby has four storage
-hosts. The fourth goes down before its first copy is whole, and the site is promoted without it. Then it comes back, and
-runs `metalog standby && metalog host`. Right: the first command ends, with success or with advice.
---control: the host's first copy was whole when it went down.
+"""docs/standby.md: "A host that was down joins when you run its `metalog standby` again." A standby has four
+storage hosts. The fourth goes down before its first copy is whole, and the site is promoted without it. Then
+it comes back, and runs `metalog standby && metalog host`. Right: the first command ends, with success or with
+advice. --control: the host's first copy was whole when it went down.
 """
 
 import shutil
 import subprocess
 
-from kit.standby import Standby, await_backup, backed_up_site, client_of
 from kit.case import BIN, CONTROL, given, run, scratch, spawn, until, verdict
 from kit.hosts import nodes_of
+from kit.standby import Standby, await_backup, backed_up_site, client_of
 
 root = scratch()
 place = root + "/backup"

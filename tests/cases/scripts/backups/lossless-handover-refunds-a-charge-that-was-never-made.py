@@ -1,12 +1,12 @@
-"""An order waits for a plain approval, and then charges, with a refund as the undo. While it waits, the cluster
-hands over to its standby, and `promote` says that nothing is lost. Later the order is approved and cancelled, while
-its function is paused, so the charge is never called. Right: it ends as cancelled, and the bank hears nothing.
---control: there is no handover.
+"""An order waits for a plain approval, and then charges, with a refund as the undo. While it waits, the
+cluster hands over to its standby, and `promote` says that nothing is lost. Later the order is approved and
+cancelled, while its function is paused, so the charge is never called. Right: it ends as cancelled, and the
+bank hears nothing. --control: there is no handover.
 """
 
 from kit.case import CONTROL, given, scratch, until, verdict
-from kit.handlers import Handler
 from kit.far_store import Standby, backed_up_site, client_of
+from kit.handlers import Handler
 from metalog import workflow
 
 calls = []

@@ -1,7 +1,7 @@
-"""A site loses its power, and its standby is promoted by force. The power comes back, and the old site's nodes
-start by themselves, as under systemd. The bucket is up, in the standby's region, 80 ms away. Clients still list
-both sites, the old one first. Right: every append that is acknowledged after the promotion is in the promoted site's log.
---control: the old site stays down.
+"""A site loses its power, and its standby is promoted by force. The power comes back, and the old site's
+nodes start by themselves, as under systemd. The bucket is up, in the standby's region, 80 ms away. Clients
+still list both sites, the old one first. Right: every append that is acknowledged after the promotion is in
+the promoted site's log. --control: the old site stays down.
 """
 
 import os

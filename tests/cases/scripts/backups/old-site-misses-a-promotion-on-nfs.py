@@ -1,8 +1,8 @@
-"""docs/standby.md: "The old site learns of a promotion from the bucket, within about a second. From then on it refuses
-every call". The backup is in a mounted folder. By nfs(5), a client with default options believes for 30 to 60 s
-that a name is still missing, unless it opens or changes the parent folder. A preloaded library does that to the old
-site, with 30 s. The standby is promoted by force. Right: 5 s later the old site acknowledges nothing.
---control: no name is cached, as with lookupcache=positive.
+"""docs/standby.md: "The old site learns of a promotion from the bucket, within about a second. From then on
+it refuses every call". The backup is in a mounted folder. By nfs(5), a client with default options believes
+for 30 to 60 s that a name is still missing, unless it opens or changes the parent folder. A preloaded library
+does that to the old site, with 30 s. The standby is promoted by force. Right: 5 s later the old site
+acknowledges nothing. --control: no name is cached, as with lookupcache=positive.
 """
 
 import os

@@ -1,7 +1,7 @@
 """A site loses its power while an order sleeps before its shipment. The standby is promoted by force, and the
-function, at its old URL, is pointed at it. Functions are paused there, "so you can first cancel the workflows that
-must not go on". The old site's power comes back, with the bucket 80 ms away. Right: nothing ships before `functions resume`.
---control: the old site stays down.
+function, at its old URL, is pointed at it. Functions are paused there, "so you can first cancel the workflows
+that must not go on". The old site's power comes back, with the bucket 80 ms away. Right: nothing ships before
+`functions resume`. --control: the old site stays down.
 """
 
 import os
@@ -9,8 +9,8 @@ import signal
 import time
 
 from kit.case import CONTROL, given, option, scratch, until, verdict
-from kit.handlers import Handler
 from kit.far_store import FarStore, Standby, await_backup, backed_up_site, client_of
+from kit.handlers import Handler
 from metalog import workflow
 
 SLEEP_S, shipped = 25, []

@@ -1,7 +1,7 @@
-"""docs/standby.md: `metalog promote` "hands over with no loss". A copy of the cluster's folders has been started for a
-drill in another network, with the same file, so it reaches the same backup. The original goes on, with 100 further
-records. Its standby is then promoted. Right: the promotion is refused or cancelled, or the new site has those
-records. --control: the copy's file has no `[backup]`.
+"""docs/standby.md: `metalog promote` "hands over with no loss". A copy of the cluster's folders has been
+started for a drill in another network, with the same file, so it reaches the same backup. The original goes
+on, with 100 further records. Its standby is then promoted. Right: the promotion is refused or cancelled, or
+the new site has those records. --control: the copy's file has no `[backup]`.
 """
 
 import os
@@ -37,7 +37,8 @@ given(
 )
 inside = ("nsenter", "--target", network.pid, "--net")
 must_run(*inside, "ip", "link", "set", "lo", "up")
-# Each cluster looks for a rival every 10 s. The copy starts just after such a look, so its turn is a long one.
+# Each cluster looks for a rival every 10 s. The copy starts just after such a look, so its turn is a long
+# one.
 time.sleep(10 - (time.monotonic() - began) % 10)
 must_run(*inside, BIN, "up", "--dir", clone)
 must_run(*inside, BIN, "append", "orders", "only a drill", "--dir", clone)

@@ -1,6 +1,6 @@
-"""docs/backups.md: "Credentials and settings come from AWS's usual places and variables". The region is in the default
-profile, as `aws configure` writes it. The proxy refuses a signature for another region, as S3 does. Right:
-`restore --check` reads the backup. --control: the region is in AWS_REGION.
+"""docs/backups.md: "Credentials and settings come from AWS's usual places and variables". The region is in
+the default profile, as `aws configure` writes it. The proxy refuses a signature for another region, as S3
+does. Right: `restore --check` reads the backup. --control: the region is in AWS_REGION.
 """
 
 import os

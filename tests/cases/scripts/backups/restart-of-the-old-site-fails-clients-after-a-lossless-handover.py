@@ -1,6 +1,6 @@
-"""A cluster hands over to its standby with no loss. The old site is then restarted. Short-lived functions still
-list both sites, the old one first, and each makes a new client. Right: their appends reach the new site, since no
-number was taken back. --control: the old site isn't restarted.
+"""A cluster hands over to its standby with no loss. The old site is then restarted. Short-lived functions
+still list both sites, the old one first, and each makes a new client. Right: their appends reach the new
+site, since no number was taken back. --control: the old site isn't restarted.
 """
 
 import time

@@ -1,15 +1,15 @@
-"""docs/standby.md: the old site learns of a promotion from the bucket within about a second, and then refuses every
-call. A cluster with a standby is restored in place, and begins its new full copy. Before that is whole, the site loses
-its power, and the standby is promoted by force. The old site comes back, and reaches the backup's folder. Right: the
-promotion is refused, or ten seconds later the old site acknowledges no append. --control: the site loses its power only
-after its full copy is whole.
+"""docs/standby.md: the old site learns of a promotion from the bucket within about a second, and then refuses
+every call. A cluster with a standby is restored in place, and begins its new full copy. Before that is whole,
+the site loses its power, and the standby is promoted by force. The old site comes back, and reaches the
+backup's folder. Right: the promotion is refused, or ten seconds later the old site acknowledges no append.
+--control: the site loses its power only after its full copy is whole.
 """
 
 import os
 import time
 
-from kit.standby import Standby, await_backup, backed_up_site, client_of, crash, newest_backed_up
 from kit.case import CONTROL, given, in_time, scratch, until, verdict
+from kit.standby import Standby, await_backup, backed_up_site, client_of, crash, newest_backed_up
 from metalog import MetalogError
 
 root = scratch()

@@ -1,6 +1,6 @@
-"""Two standbys in two regions follow one backup. They have the same file, as with one chart or one set of internal
-host names. The operator promotes the first. Right: the second doesn't end with success, which would start its
-nodes as a second cluster. --control: the second has another shape.
+"""Two standbys in two regions follow one backup. They have the same file, as with one chart or one set of
+internal host names. The operator promotes the first. Right: the second doesn't end with success, which would
+start its nodes as a second cluster. --control: the second has another shape.
 """
 
 import os

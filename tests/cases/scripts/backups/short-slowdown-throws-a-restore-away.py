@@ -1,6 +1,7 @@
-"""S3 answers 503 SlowDown while it scales a prefix up, and asks clients to go on with longer pauses (pgbackrest
-622, cockroachdb/cockroach 148081). Here it does so for 10 s, when a restore has read nine tenths of its objects.
-Right: the restore waits and ends well, or a second run goes on where the first was. --control: no SlowDown.
+"""S3 answers 503 SlowDown while it scales a prefix up, and asks clients to go on with longer pauses
+(pgbackrest 622, cockroachdb/cockroach 148081). Here it does so for 10 s, when a restore has read nine tenths
+of its objects. Right: the restore waits and ends well, or a second run goes on where the first was.
+--control: no SlowDown.
 """
 
 import os
@@ -46,6 +47,7 @@ time.sleep(max(slow_until[0] - time.monotonic(), 0))
 copy.must("restore", PLACE)
 verdict(
     len(first & read) < len(first) / 2,
-    f"after {len(first)} of {objects} objects and {failed_after:.1f} s of SlowDown: '{said.splitlines()[-1]}'."
+    f"after {len(first)} of {objects} objects and {failed_after:.1f} s of SlowDown: "
+    f"'{said.splitlines()[-1]}'."
     f" The second run read {len(first & read)} of them again",
 )

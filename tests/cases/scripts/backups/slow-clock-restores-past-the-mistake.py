@@ -1,16 +1,17 @@
-"""One storage node's clock is an hour behind. It isn't the one that writes a point each second. An operator trims the
-log by mistake. Forty seconds later, `restore --at` names a moment before the trim. Right: the restored log has
-the records, or the command refuses. --control: the node's clock is right.
+"""One storage node's clock is an hour behind. It isn't the one that writes a point each second. An operator
+trims the log by mistake. Forty seconds later, `restore --at` names a moment before the trim. Right: the
+restored log has the records, or the command refuses. --control: the node's clock is right.
 """
 
 import os
 import shutil
 import signal
+import subprocess
 import time
 
-from kit.standby import SMALL, await_backup, backed_up_site, client_of
 from kit.case import BIN, CONTROL, given, must_run, needs, scratch, spawn, until, verdict
 from kit.hosts import Local
+from kit.standby import SMALL, await_backup, backed_up_site, client_of
 from metalog import MetalogError
 
 BEHIND = """
@@ -41,7 +42,7 @@ spawn(
     "--name",
     "storage2",
     env=os.environ | clock,
-    stderr=open(os.devnull, "w"),
+    stderr=subprocess.DEVNULL,
 )
 given(until(lambda: site.node("storage2").get("primaries"), 60), "storage2 got no shard back")
 

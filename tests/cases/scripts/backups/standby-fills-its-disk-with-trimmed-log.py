@@ -1,14 +1,14 @@
-"""docs/standby.md: "you can kill it and run it again at any time", and it "copies the backup anew if it has fallen too far
-behind". The log never has more than 5 MB, since it is trimmed as it grows. Each of the standby's nodes has a disk of
-100 MiB. The standby is down while 150 MB pass through the log. Right: it is up to date within a minute of its return, and
-can be promoted. --control: it stays up.
+"""docs/standby.md: "you can kill it and run it again at any time", and it "copies the backup anew if it has
+fallen too far behind". The log never has more than 5 MB, since it is trimmed as it grows. Each of the
+standby's nodes has a disk of 100 MiB. The standby is down while 150 MB pass through the log. Right: it is up
+to date within a minute of its return, and can be promoted. --control: it stays up.
 """
 
 import os
 import time
 
-from kit.standby import Standby, await_backup, backed_up_site, client_of
 from kit.case import CONTROL, given, must_run, scratch, sh, until, verdict
+from kit.standby import Standby, await_backup, backed_up_site, client_of
 
 root = scratch()
 place = root + "/backup"

@@ -1,14 +1,14 @@
-"""docs/standby.md: the old site learns of a promotion within about a second, and from then on refuses every call. A
-cluster has been upgraded from 0.5.0, and has a backup and a standby, but `upgrade finalize` is still to come. It loses
-its power, the standby is promoted by force, and the old site comes back. Right: ten seconds later it acknowledges no
-append. --control: the upgrade was finalized.
+"""docs/standby.md: the old site learns of a promotion within about a second, and from then on refuses every
+call. A cluster has been upgraded from 0.5.0, and has a backup and a standby, but `upgrade finalize` is still
+to come. It loses its power, the standby is promoted by force, and the old site comes back. Right: ten seconds
+later it acknowledges no append. --control: the upgrade was finalized.
 """
 
 import time
 
-from kit.standby import SMALL, Standby, await_backup, client_of, crash
 from kit.case import BIN, CONTROL, given, old_binary, scratch, verdict
 from kit.hosts import Local
+from kit.standby import SMALL, Standby, await_backup, client_of, crash
 from metalog import MetalogError
 
 root = scratch()

@@ -1,6 +1,6 @@
-"""A cluster on one machine backs itself up to a folder on a mounted disk. The disk is unmounted, and the mount point
-stays. Right: the backup doesn't go on in the mount point as if all were well, so `status --check` fails, or the disk
-has the later records once it is back. --control: the disk stays mounted.
+"""A cluster on one machine backs itself up to a folder on a mounted disk. The disk is unmounted, and the
+mount point stays. Right: the backup doesn't go on in the mount point as if all were well, so `status --check`
+fails, or the disk has the later records once it is back. --control: the disk stays mounted.
 """
 
 import time

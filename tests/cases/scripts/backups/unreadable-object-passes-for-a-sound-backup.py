@@ -1,8 +1,8 @@
-"""docs/backups.md: if the backup "finds an object lost or damaged, it copies the cluster anew", and it forbids only
-rules that expire objects. Here a lifecycle rule has moved the oldest quarter of the objects to Glacier, so S3
-answers a get of them with 403 InvalidObjectState. The log is never trimmed, so every restore needs them. The
-backup's own spot checks run into them again and again. Right: then the newest point can be restored, or
-`status --check` mostly fails. --control: S3 says that those objects are gone.
+"""docs/backups.md: if the backup "finds an object lost or damaged, it copies the cluster anew", and it
+forbids only rules that expire objects. Here a lifecycle rule has moved the oldest quarter of the objects to
+Glacier, so S3 answers a get of them with 403 InvalidObjectState. The log is never trimmed, so every restore
+needs them. The backup's own spot checks run into them again and again. Right: then the newest point can be
+restored, or `status --check` mostly fails. --control: S3 says that those objects are gone.
 """
 
 import time

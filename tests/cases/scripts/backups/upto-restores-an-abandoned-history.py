@@ -1,14 +1,14 @@
-"""An operator looks for the moment before a mistake. The first restore, to record 10, is too early. The cluster takes
-a few test records there, and is then restored to record 30, which is right, and goes on. Later `restore --upto 20`
-must rescue the log's first twenty records into a local cluster. Right: it has the records 1 to 20 of the log, or it
-refuses. --control: the first restore, which was too early, is left out.
+"""An operator looks for the moment before a mistake. The first restore, to record 10, is too early. The
+cluster takes a few test records there, and is then restored to record 30, which is right, and goes on. Later
+`restore --upto 20` must rescue the log's first twenty records into a local cluster. Right: it has the records
+1 to 20 of the log, or it refuses. --control: the first restore, which was too early, is left out.
 """
 
 import time
 
-from kit.standby import SMALL, await_backup, backed_up_site, client_of, newest_backed_up
 from kit.case import CONTROL, given, scratch, until, verdict
 from kit.hosts import Local
+from kit.standby import SMALL, backed_up_site, client_of, newest_backed_up
 
 root = scratch()
 place = root + "/backup"

@@ -15,11 +15,10 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.request import urlopen
 
-from metalog import workflow
-from kit.served import serve
-
 from kit.case import CONTROL, TS_SDK, free_port, given, spawn, until, verdict
 from kit.local import client_of, configured_engine, small_cluster
+from kit.served import serve
+from metalog import workflow
 
 BACKOFF, PLAIN = "--backoff" in sys.argv, "--plain" in sys.argv
 FAILURES = 3 if CONTROL else 12 if PLAIN else 9

@@ -1,6 +1,6 @@
-"""An order charges two people, and fills one dict again for the second. It is then cancelled. Right: each gets one
-refund, or else the run fails before any undo, as it does if the same lines are in a loop or use a plain variable.
---control: the same lines are in a loop.
+"""An order charges two people, and fills one dict again for the second. It is then cancelled. Right: each
+gets one refund, or else the run fails before any undo, as it does if the same lines are in a loop or use a
+plain variable. --control: the same lines are in a loop.
 """
 
 from kit.case import CONTROL, given, until, verdict

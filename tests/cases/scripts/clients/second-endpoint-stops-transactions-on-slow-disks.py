@@ -10,10 +10,10 @@ import threading
 import time
 
 import metalog
-from kit.slow_disks import slow_down_syncs
 from kit.case import CONTROL, TS_SDK, given, must_run, option, verdict
 from kit.core_log import attempt, cluster
 from kit.nodes import go_without_io_uring
+from kit.slow_disks import slow_down_syncs
 
 go_without_io_uring()
 c, other = cluster("storage.segment=4MiB", engines=2)

@@ -1,20 +1,19 @@
-"""storage0 is on ext4, and has 28 MiB of held records that a trim has passed. While its machine is off, the last
-sector of that file becomes unreadable. The machine starts again. One more trim passes a held record, and
+"""storage0 is on ext4, and has 28 MiB of held records that a trim has passed. While its machine is off, the
+last sector of that file becomes unreadable. The machine starts again. One more trim passes a held record, and
 clients go on appending.
 
-Right: the node mends the file from its peers. It doesn't start again and again.
-The control leaves the bad sector out.
+Right: the node mends the file from its peers. It doesn't start again and again. The control leaves the bad
+sector out.
 """
 
 import os
 import signal
 import time
 
-from kit.crash_fs import Ext4
-from metalog import Client, Entry
-
 from kit.case import CONTROL, MIB, given, option, scratch, until, verdict
+from kit.crash_fs import Ext4
 from kit.nodes import nodes_from_up
+from metalog import Client, Entry
 
 c = nodes_from_up(
     scratch(), "--storage", 3, "--shards", 1, "--engines", 1, "--set", "storage.segment=2MiB", start=False
@@ -58,6 +57,7 @@ while time.monotonic() < end:
 restarts = [line for line in c.log("storage0").splitlines() if "starting again" in line]
 verdict(
     len(restarts) < 3,
-    f"storage0's loop started again {len(restarts)} times ({restarts[-1:]}); bad sectors left: {disk.disk('bad')};"
+    f"storage0's loop started again {len(restarts)} times ({restarts[-1:]}); bad sectors left: "
+    f"{disk.disk('bad')};"
     f" `status --check` passed {sum(checks)} of {len(checks)} times",
 )

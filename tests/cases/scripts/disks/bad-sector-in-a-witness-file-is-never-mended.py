@@ -1,19 +1,19 @@
-"""One large entry, an `erase --upto` that spares many held records, once makes a witness's record longer than usual.
-Later a sector in that unused rest of its file becomes unreadable on storage0. The node is restarted, meets the bad sector
-and serves, and the cluster is called healthy. Then all machines lose power, and storage1 stays away.
+"""One large entry, an `erase --upto` that spares many held records, once makes a witness's record longer than
+usual. Later a sector in that unused rest of its file becomes unreadable on storage0. The node is restarted,
+meets the bad sector and serves, and the cluster is called healthy. Then all machines lose power, and storage1
+stays away.
 
-Right: storage0 has mended the damage that it met, so the cluster serves with one node down.
-The control leaves the bad sector out.
+Right: storage0 has mended the damage that it met, so the cluster serves with one node down. The control
+leaves the bad sector out.
 """
 
 import signal
 import time
 
-from kit.crash_fs import CrashDisk
-from metalog import Client, Entry
-
 from kit.case import CONTROL, given, scratch, until, verdict
+from kit.crash_fs import CrashDisk
 from kit.nodes import nodes_from_up
+from metalog import Client, Entry
 
 c = nodes_from_up(scratch(), "--storage", 3, "--shards", 4, "--engines", 1, start=False)
 disk = CrashDisk(f"{c.dir}/storage0")

@@ -1,16 +1,16 @@
 """storage0 is on ext4. While its machine is off, the sector under `anchor.new`, which holds nothing that is
-needed, becomes unreadable. As on a real disk, writing the whole sector would cure it. The machine starts again.
+needed, becomes unreadable. As on a real disk, writing the whole sector would cure it. The machine starts
+again.
 
-Right: the node mends that by itself, so `erase --wait` returns, and the node is healthy.
-The control leaves the bad sector out. `--file NAME` takes another file.
+Right: the node mends that by itself, so `erase --wait` returns, and the node is healthy. The control leaves
+the bad sector out. `--file NAME` takes another file.
 """
 
 import signal
 import time
 
-from kit.crash_fs import Ext4
-
 from kit.case import CONTROL, given, option, scratch, verdict
+from kit.crash_fs import Ext4
 from kit.disks import read
 from kit.nodes import command, nodes_from_up
 

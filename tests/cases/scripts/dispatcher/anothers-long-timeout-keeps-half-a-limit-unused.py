@@ -1,15 +1,15 @@
-"""shop's function has a timeout of 3 s, and a limit of 8 that is far from full. Another tenant's function, which
-has no limit and no workflows, has a timeout of an hour. The engine is killed and started again.
+"""shop's function has a timeout of 3 s, and a limit of 8 that is far from full. Another tenant's function,
+which has no limit and no workflows, has a timeout of an hour. The engine is killed and started again.
 
-Right: 25 s later, which is past shop's timeout and ten seconds, shop can use all 8 places.
-`--control` gives the other function a timeout of 3 s too.
+Right: 25 s later, which is past shop's timeout and ten seconds, shop can use all 8 places. `--control` gives
+the other function a timeout of 3 s too.
 """
 
 import time
 
-from kit.limited_tenant import LIMIT, Shop
 from kit.case import CONTROL, verdict
 from kit.handlers import Handler
+from kit.limited_tenant import LIMIT, Shop
 from kit.secured import SecuredCluster
 from metalog import workflow
 

@@ -1,15 +1,15 @@
-"""shop's function has a timeout of 3 s, and a limit of 8. acme's function has a timeout of an hour, and a limit that
-no step has named. One of acme's workflows has made a checkpoint and waits for a signal, and the log is trimmed.
-The engine is killed while shop's steps are running, and started again.
+"""shop's function has a timeout of 3 s, and a limit of 8. acme's function has a timeout of an hour, and a
+limit that no step has named. One of acme's workflows has made a checkpoint and waits for a signal, and the
+log is trimmed. The engine is killed while shop's steps are running, and started again.
 
 Right: 25 s later, shop's limited steps run again. `--control` leaves the trim out.
 """
 
 import time
 
-from kit.limited_tenant import Shop
 from kit.case import CONTROL, given, until, verdict
 from kit.handlers import Handler
+from kit.limited_tenant import Shop
 from kit.secured import SecuredCluster
 from metalog import workflow
 
@@ -40,7 +40,8 @@ def main():
         status = c.cli("status", "--check", *c.target(), check=False).returncode
         return most > 0, (
             f"25 to 35 s after the crash, at most {most} of shop's steps ran at once, "
-            f"{c.engine.metric('dispatcher_limited_workflows'):.0f} waited, and `status --check` exits with {status}"
+            f"{c.engine.metric('dispatcher_limited_workflows'):.0f} waited, and `status --check` "
+            f"exits with {status}"
         )
 
 

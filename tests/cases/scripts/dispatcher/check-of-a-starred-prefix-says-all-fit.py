@@ -6,11 +6,10 @@ exit with 0 and "all fit". So must one with a prefix in another letter case, or 
 With --control the prefix is `bill/`, and the versions exist.
 """
 
-from metalog import workflow
-from kit.served import serve
-
 from kit.case import BIN, CONTROL, finish, given, run, until
 from kit.local import client_of, small_cluster
+from kit.served import serve
+from metalog import workflow
 
 
 def version(step):

@@ -1,7 +1,8 @@
-"""docs/managing-workflows.md: a limit bounds how many steps call an outside system "each second", with "bursts of a
-tenth of a second's worth, or of one call, for each engine". A carrier takes 10 calls a second, and 150 shipments wait
-for their turn, on one engine. The function's platform then needs 5 s for a cold start, during which it queues the
-requests. Right: no second has many more than 11 calls. --control: there is no cold start. --sdk=py,aio,ts.
+"""docs/managing-workflows.md: a limit bounds how many steps call an outside system "each second", with
+"bursts of a tenth of a second's worth, or of one call, for each engine". A carrier takes 10 calls a second,
+and 150 shipments wait for their turn, on one engine. The function's platform then needs 5 s for a cold start,
+during which it queues the requests. Right: no second has many more than 11 calls. --control: there is no cold
+start. --sdk=py,aio,ts.
 """
 
 import signal
@@ -13,7 +14,8 @@ from metalog import workflow
 
 PYTHON = """
 async def ship(context, _):
-    await context.step("label", lambda key: bank(f"label {time.monotonic()}", key, "carrier"), limit="carrier")
+    await context.step("label", lambda key: bank(f"label {time.monotonic()}", key, "carrier"),
+        limit="carrier")
 """
 TYPESCRIPT = """
 async function ship(context) {

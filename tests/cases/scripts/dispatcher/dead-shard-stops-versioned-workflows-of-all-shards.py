@@ -1,6 +1,6 @@
-"""The cluster has two shards on six storage nodes. 700 of acme's workflows are asleep when its function gets its
-first version. The nodes of the shard that has none of the dispatchers' own tags are then killed, and the sleeps
-end. "shop", whose function has a version too, starts a workflow on the shard that is up.
+"""The cluster has two shards on six storage nodes. 700 of acme's workflows are asleep when its function gets
+its first version. The nodes of the shard that has none of the dispatchers' own tags are then killed, and the
+sleeps end. "shop", whose function has a version too, starts a workflow on the shard that is up.
 
 Right: shop's workflow ends within 30 s. `--control` gives acme's function no version.
 """
@@ -26,7 +26,8 @@ def needless_nodes(c, root):
         nodes = [node for node in c.storage if node.name in names]
         send_signal(signal.SIGSTOP, *(node.process for node in nodes))
         errors = [
-            refused(lambda: root.latest("$workflows/" + it, timeout=1)) for it in ("dispatchers", "functions")
+            refused(lambda it=it: root.latest("$workflows/" + it, timeout=1))
+            for it in ("dispatchers", "functions")
         ]
         send_signal(signal.SIGCONT, *(node.process for node in nodes))
         if not any(errors):
@@ -54,7 +55,11 @@ def scene(c):
     in_time(time.time() < wake_at - 1, "the sleeps have ended")
     for node in victims:
         node.stop()
-    ids = [id for id in (f"shop/{n}" for n in range(12)) if not refused(lambda: shop.latest(id, timeout=0.5))]
+    ids = [
+        id
+        for id in (f"shop/{n}" for n in range(12))
+        if not refused(lambda id=id: shop.latest(id, timeout=0.5))
+    ]
     given(0 < len(ids) < 12, "not just one shard is down")
     time.sleep(max(0, wake_at + 3 - time.time()))
     began = time.monotonic()

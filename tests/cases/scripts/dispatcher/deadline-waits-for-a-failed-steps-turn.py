@@ -1,8 +1,9 @@
-"""A shipment asks a carrier for a label, under a limit, and races that against a deadline of 3 s, after which it goes
-by van. The carrier's first answer is an error. The retry waits for its turn, which is far off, since the limit allows
-one call in 100 s. Right: the deadline comes on time, as docs/workflows.md says of `context.sleep`. --control: another
-shipment has used the turn, so the step waits just as long, but hasn't failed. --busy: the limit is `concurrency=1`,
-and twenty shipments that take 2 s each have queued meanwhile. --sdk=aio,ts.
+"""A shipment asks a carrier for a label, under a limit, and races that against a deadline of 3 s, after which
+it goes by van. The carrier's first answer is an error. The retry waits for its turn, which is far off, since
+the limit allows one call in 100 s. Right: the deadline comes on time, as docs/workflows.md says of
+`context.sleep`. --control: another shipment has used the turn, so the step waits just as long, but hasn't
+failed. --busy: the limit is `concurrency=1`, and twenty shipments that take 2 s each have queued meanwhile.
+--sdk=aio,ts.
 """
 
 import sys
@@ -30,7 +31,8 @@ async def ship(context, seconds):
 """
 TS = """
 async function other(context, seconds) {
-  await context.step("label", () => new Promise((done) => setTimeout(done, seconds * 1000)), { limit: "dhl" });
+  await context.step("label", () => new Promise((done) => setTimeout(done, seconds * 1000)),
+      { limit: "dhl" });
 }
 async function ship(context, seconds) {
   const race = new AbortController();

@@ -1,18 +1,18 @@
 """A cluster has 400 shards, as in sizing.md, and two engines. 1.2 million workflows of 20,000 customers (fair
 keys) wait for a function that takes eight at once, as after an import. The function gets through about 35 a
-second. Then one engine is restarted, as in a rolling upgrade. Right: from 20 s after that, the function gets at
-least three quarters as many calls as before. --control leaves the restart out.
---shards, --workflows, --keys, --engines and --watch change the scene.
+second. Then one engine is restarted, as in a rolling upgrade. Right: from 20 s after that, the function gets
+at least three quarters as many calls as before. --control leaves the restart out. --shards, --workflows,
+--keys, --engines and --watch change the scene.
 """
 
 import signal
 import time
 
 import metalog
+from kit.backlogs import append_all, start_of
 from kit.case import CONTROL, given, option, scratch, verdict
 from kit.handlers import Handler
 from kit.nodes import nodes_from_up
-from kit.backlogs import append_all, start_of
 
 SHARDS, WORKFLOWS, KEYS = option("--shards", 400), option("--workflows", 1_200_000), option("--keys", 20_000)
 SETTLE_S, WATCH_S = 20, option("--watch", 10 if CONTROL else 40)
@@ -61,6 +61,7 @@ for name in engines:
 print("status --check:", c.cli("status", "--check")[0])
 verdict(
     rate >= usual * 3 / 4,
-    f"the function got {usual:.0f} calls a second at first, and {rate:.1f} in the last {WATCH_S} s, in which the "
+    f"the function got {usual:.0f} calls a second at first, and {rate:.1f} in the last {WATCH_S} s, "
+    f"in which the "
     f"dispatchers changed their partitions {changed} times",
 )

@@ -1,7 +1,7 @@
 """docs/promises.md: after a start, a workflow's function is called "as long as the log and one engine of the
-configuration work". The function is behind a gateway whose list of allowed addresses lacks one of two engines, as
-after a host was added. It answers that engine with 403. Right: every workflow ends. --control: the gateway drops
-that engine's packets instead.
+configuration work". The function is behind a gateway whose list of allowed addresses lacks one of two
+engines, as after a host was added. It answers that engine with 403. Right: every workflow ends. --control:
+the gateway drops that engine's packets instead.
 """
 
 import threading

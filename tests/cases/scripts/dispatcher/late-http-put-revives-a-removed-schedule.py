@@ -1,7 +1,7 @@
-"""An HTTP caller sets a schedule that bills a customer, with no date. That attempt is held up on its way, and its
-retry is acknowledged. The customer leaves, and the schedule is removed. Then the first attempt arrives. Right: the
-schedule stays removed. An undated change may be refused, as an erase is, or redirected, as an append is.
---control: both attempts have a date.
+"""An HTTP caller sets a schedule that bills a customer, with no date. That attempt is held up on its way, and
+its retry is acknowledged. The customer leaves, and the schedule is removed. Then the first attempt arrives.
+Right: the schedule stays removed. An undated change may be refused, as an erase is, or redirected, as an
+append is. --control: both attempts have a date.
 """
 
 from kit.case import CONTROL, given, verdict

@@ -1,7 +1,7 @@
 """Two tenants' functions each have the versions 1 and 2. The URL of acme's version 2 accepts connections and
 never answers, as a deploy that hangs at its start does. acme runs `metalog workflows check --to 2` once, with
-the default timeout, and when that has failed, seven more times with a short one. All those commands have ended.
-Then "shop" checks its own workflow against its own, healthy version 2.
+the default timeout, and when that has failed, seven more times with a short one. All those commands have
+ended. Then "shop" checks its own workflow against its own, healthy version 2.
 
 Right: shop's check succeeds. `--control` gives acme's version 2 a healthy handler.
 """
@@ -30,7 +30,13 @@ def main():
             c.cli("functions", "register", prefix, second, "--version", "2", "--share", "0", *c.target())
             workflow.start(client, prefix + "1", None)
             given(
-                until(lambda: workflow.show(client, prefix + "1").state == "waiting", 30), "it didn't begin"
+                until(
+                    lambda client=client, prefix=prefix: (
+                        workflow.show(client, prefix + "1").state == "waiting"
+                    ),
+                    30,
+                ),
+                "it didn't begin",
             )
 
         def check(name, *more):

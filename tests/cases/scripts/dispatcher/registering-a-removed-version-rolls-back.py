@@ -1,7 +1,7 @@
-"""docs/workflows.md: the workflows of a version that was removed by force "wait until you move them or register it
-again". Version 42 has had all new workflows for a while. The operator removes 41, sees that one of its workflows
-still waits, and registers it again. Right: that workflow ends on 41, and new ones still go to 42. --control: 41
-isn't removed before it is registered again.
+"""docs/workflows.md: the workflows of a version that was removed by force "wait until you move them or
+register it again". Version 42 has had all new workflows for a while. The operator removes 41, sees that one
+of its workflows still waits, and registers it again. Right: that workflow ends on 41, and new ones still go
+to 42. --control: 41 isn't removed before it is registered again.
 """
 
 from kit.case import CONTROL, given, until, verdict

@@ -1,7 +1,7 @@
-"""The changelog's advice for a workflow that a bug has failed is to "mend the code, and restart the workflow". It has
-failed in version 41, which other workflows still need. The mended code is 42, and gets all new workflows. Right: a
-restart can be made to run in 42, by default or by an option named `version` or `to`, or by a move just after it.
---control: the function has no versions.
+"""The changelog's advice for a workflow that a bug has failed is to "mend the code, and restart the
+workflow". It has failed in version 41, which other workflows still need. The mended code is 42, and gets all
+new workflows. Right: a restart can be made to run in 42, by default or by an option named `version` or `to`,
+or by a move just after it. --control: the function has no versions.
 """
 
 import inspect
@@ -41,5 +41,6 @@ with small_cluster() as c:
     shown = workflow.show(client, copy)
     verdict(
         shown.state == "completed",
-        f"the copy is {shown.state} in version {shown.version}. Moved: {moved}. The old step ran {len(calls)} times",
+        f"the copy is {shown.state} in version {shown.version}. Moved: {moved}. The old step ran "
+        f"{len(calls)} times",
     )

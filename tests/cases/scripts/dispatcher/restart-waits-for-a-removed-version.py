@@ -5,11 +5,10 @@ its copy must run. It must not succeed and leave a copy that is `running` and th
 With --control the mended code is registered as version 1 again, and nothing is removed.
 """
 
-from metalog import MetalogError, workflow
-from kit.served import serve
-
 from kit.case import CONTROL, given, until, verdict
 from kit.local import client_of, small_cluster
+from kit.served import serve
+from metalog import MetalogError, workflow
 
 
 def broken(context, _):

@@ -1,8 +1,9 @@
-"""docs/workflows.md: "A workflow then stays with the version that began it, so you can change the code freely", and
-`--share 10` is "a tenth of the new workflows". `order/` is at its version 1, and `order/express/old` waits in that
-code. Another team registers the first version of a service of its own for `order/express/`, also called 1, as a canary
-with a tenth. Right: the waiting workflow ends in the code that began it, and about a tenth of the new ones go to the
-canary. A refusal of that registration is right too. --control: the canary's version has another name.
+"""docs/workflows.md: "A workflow then stays with the version that began it, so you can change the code
+freely", and `--share 10` is "a tenth of the new workflows". `order/` is at its version 1, and
+`order/express/old` waits in that code. Another team registers the first version of a service of its own for
+`order/express/`, also called 1, as a canary with a tenth. Right: the waiting workflow ends in the code that
+began it, and about a tenth of the new ones go to the canary. A refusal of that registration is right too.
+--control: the canary's version has another name.
 """
 
 from kit.case import CONTROL, finish, given, until, verdict

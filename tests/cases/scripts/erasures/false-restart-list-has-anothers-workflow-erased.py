@@ -1,7 +1,7 @@
-"""A tenant whose token covers only `evil/` writes, under its own prefix, a list of restarts that names another
-tenant's workflow as the copy of its own tag. It then asks for its tag to be erased. The operator erases it, and
-does what the refusal says, as docs/lifetime.md advises. Right: the other tenant's workflow keeps its records,
-since it was never a copy of anything. --control: the tenant writes no list.
+"""A tenant whose token covers only `evil/` writes, under its own prefix, a list of restarts that names
+another tenant's workflow as the copy of its own tag. It then asks for its tag to be erased. The operator
+erases it, and does what the refusal says, as docs/lifetime.md advises. Right: the other tenant's workflow
+keeps its records, since it was never a copy of anything. --control: the tenant writes no list.
 """
 
 import json

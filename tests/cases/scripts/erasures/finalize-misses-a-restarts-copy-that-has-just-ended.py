@@ -9,9 +9,9 @@ import time
 
 import metalog
 from kit.case import BIN, CONTROL, given, old_binary, until, verdict
+from kit.deployed import Site
 from kit.functions import serve
 from metalog import workflow
-from kit.deployed import Site
 
 PERSON, is_mended = "Ada Lovelace, 12 St James's Square", False
 

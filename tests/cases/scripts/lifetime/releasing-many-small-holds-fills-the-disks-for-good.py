@@ -1,8 +1,8 @@
-"""Once held records take half of a loop's space, a new hold fails with `disk_full`, and the remedy is to release
-tags and trim. Here tags with one record of 20 bytes each are held until that error comes, on disks of 32 MiB.
-The operator then releases them all, and trims whenever the releases stop. If that doesn't help, he also restarts
-the storage nodes. Every tag must get released, and appends must work again.
---control: the records have 2,000 bytes, so fewer tags bring the same error.
+"""Once held records take half of a loop's space, a new hold fails with `disk_full`, and the remedy is to
+release tags and trim. Here tags with one record of 20 bytes each are held until that error comes, on disks of
+32 MiB. The operator then releases them all, and trims whenever the releases stop. If that doesn't help, he
+also restarts the storage nodes. Every tag must get released, and appends must work again. --control: the
+records have 2,000 bytes, so fewer tags bring the same error.
 """
 
 import signal
@@ -30,7 +30,7 @@ total, worked_at, restarted = len(held), time.monotonic(), False
 while held and time.monotonic() < worked_at + 35:
     tags, held = held[:200], held[200:]
     answers = log.gather([request.release(tag, timeout=2) for tag in tags])
-    failed = [tag for tag, it in zip(tags, answers) if isinstance(it, MetalogError)]
+    failed = [tag for tag, it in zip(tags, answers, strict=False) if isinstance(it, MetalogError)]
     if len(failed) < len(tags):
         worked_at = time.monotonic()
     if failed:
@@ -50,6 +50,7 @@ appends = until(
 )
 verdict(
     not held and appends,
-    f"{total - len(held)} of {total} tags were released, appends {'work' if appends else 'fail'}, and the disks are "
+    f"{total - len(held)} of {total} tags were released, appends {'work' if appends else 'fail'}, "
+    f"and the disks are "
     f"{disks.percent_used()} percent full: {c.cli('status')[1].splitlines()[0]}",
 )

@@ -13,7 +13,10 @@ from kit.deployed import Site
 site, new = Site([f"127.0.0.{i}" for i in (1, 2, 3)], "--shards", 2), "127.0.0.4"
 site.must("config", "-", "--add", "--out", site.file, "--data-dir", site.dir + "/data", input=new.encode())
 with open(site.dir + "/new.log", "w") as log:  # As the units `metalog@NAME` do.
-    node = lambda name: spawn(BIN, "node", "--config", site.file, "--name", name, stdout=log, stderr=log)
+
+    def node(name):
+        return spawn(BIN, "node", "--config", site.file, "--name", name, stdout=log, stderr=log)
+
     storage, engine = node("storage3"), node("engine3")
 advice = site.must("member", "add", "--config", site.file, "--host", new) + site.cli("status")[1]
 for host in site.hosts()[:3] * (CONTROL or "restart the sequencers" in advice):
@@ -26,5 +29,6 @@ time.sleep(10)
 status, said = site.cli("status", "--check")
 verdict(
     status != 0 and "engine3" in said,
-    f"10 s after engine3 died, --check gave {status} and {said.splitlines()[0]!r}; it lists engine3: {'engine3' in said}",
+    f"10 s after engine3 died, --check gave {status} and {said.splitlines()[0]!r}; it lists "
+    f"engine3: {'engine3' in said}",
 )

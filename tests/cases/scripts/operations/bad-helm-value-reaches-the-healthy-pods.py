@@ -1,9 +1,9 @@
-"""docs/kubernetes.md: `helm upgrade` restarts the pods one at a time, also for a changed setting, so a mistake
-should cost one pod. The upgrade has `retention.size: 50Gi`, in Kubernetes' spelling, which the chart renders and the
-nodes refuse. The last pod doesn't start, and the update stops there. But the kubelet also updates the Secret in
-the two old pods. Then one storage process is killed, as for its memory. Right: the chart refuses the value, or
-that node starts again and the cluster serves, and the old pods' hook still waits. --control: the old pods keep
-their file.
+"""docs/kubernetes.md: `helm upgrade` restarts the pods one at a time, also for a changed setting, so a
+mistake should cost one pod. The upgrade has `retention.size: 50Gi`, in Kubernetes' spelling, which the chart
+renders and the nodes refuse. The last pod doesn't start, and the update stops there. But the kubelet also
+updates the Secret in the two old pods. Then one storage process is killed, as for its memory. Right: the
+chart refuses the value, or that node starts again and the cluster serves, and the old pods' hook still waits.
+--control: the old pods keep their file.
 """
 
 import time
@@ -31,6 +31,7 @@ time.sleep(3)
 serves = until(pods.appends, 25)
 verdict(
     serves and hook is None,
-    f"the cluster serves: {serves}. The hook of an old pod {'waits' if hook is None else f'ends with {hook}'}:"
+    f"the cluster serves: {serves}. The hook of an old pod "
+    f"{'waits' if hook is None else f'ends with {hook}'}:"
     f" {said[-130:]}. Pod 0 logs: {pods.log(0)[-260:]}",
 )

@@ -1,4 +1,5 @@
-"""Three storage nodes have a log of some hundred MB, and no load. Three more join, and take half of the shards.
+"""Three storage nodes have a log of some hundred MB, and no load. Three more join, and take half of the
+shards.
 
 Before a replica is removed, one that stays reads its copy back, and that is meant to be the newcomer alone.
 Right: the old nodes' job threads read less than their logs' size meanwhile. The control starts the new nodes

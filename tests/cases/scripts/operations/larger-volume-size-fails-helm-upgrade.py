@@ -1,7 +1,8 @@
-"""The manual lists `shards`, `f` and `storageLoops` as what can't be changed later. An operator whose disks fill up
-raises `volumeSize`. Kubernetes refuses any change of a StatefulSet's `volumeClaimTemplates` (bitnami/charts 21787).
-With zones the chart has its own claims, so that template isn't even used. Right: only the fields that Kubernetes
-lets change differ, or the manual says how to grow the volumes. --control: `replicas` is raised in its place.
+"""The manual lists `shards`, `f` and `storageLoops` as what can't be changed later. An operator whose disks
+fill up raises `volumeSize`. Kubernetes refuses any change of a StatefulSet's `volumeClaimTemplates`
+(bitnami/charts 21787). With zones the chart has its own claims, so that template isn't even used. Right: only
+the fields that Kubernetes lets change differ, or the manual says how to grow the volumes. --control:
+`replicas` is raised in its place.
 """
 
 from pathlib import Path

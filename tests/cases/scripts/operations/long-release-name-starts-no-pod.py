@@ -1,6 +1,6 @@
-"""The chart is installed as `parcelwise-metalog-prod` in the namespace `parcelwise-production`. Helm allows 53 letters
-and Kubernetes 63, and a pod's host name then has 95 of DNS's 253. Right: the pods become ready, or the chart refuses
-the names. --control: the namespace is `prod`.
+"""The chart is installed as `parcelwise-metalog-prod` in the namespace `parcelwise-production`. Helm allows
+53 letters and Kubernetes 63, and a pod's host name then has 95 of DNS's 253. Right: the pods become ready, or
+the chart refuses the names. --control: the namespace is `prod`.
 """
 
 from kit.case import CONTROL, verdict

@@ -1,7 +1,7 @@
-"""docs/kubernetes.md: a pod "stays until the cluster can do without its zone". `helm upgrade` changes the zones' names.
-Adding a fourth zone to more than three pods does the same to some of them. The members keep their old domains, since
-only `member add` changes those. One pod's machine is down as the update begins. Right: the next pod's hook waits.
---control: the names stay.
+"""docs/kubernetes.md: a pod "stays until the cluster can do without its zone". `helm upgrade` changes the
+zones' names. Adding a fourth zone to more than three pods does the same to some of them. The members keep
+their old domains, since only `member add` changes those. One pod's machine is down as the update begins.
+Right: the next pod's hook waits. --control: the names stay.
 """
 
 from kit.case import CONTROL, given, until, verdict

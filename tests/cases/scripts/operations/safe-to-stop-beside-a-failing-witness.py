@@ -1,5 +1,5 @@
-"""Writes to one storage node's file `witnessed-0` fail with EIO, as on a worn block. Its log is sound, and the
-cluster serves. The operator follows docs/operations.md: `status --check` passes, `status` calls another
+"""Writes to one storage node's file `witnessed-0` fail with EIO, as on a worn block. Its log is sound, and
+the cluster serves. The operator follows docs/operations.md: `status --check` passes, `status` calls another
 storage node safe to stop, and it is stopped with SIGTERM. Right: appends go on, or `status` had warned.
 --control: no write fails.
 """
@@ -7,10 +7,10 @@ storage node safe to stop, and it is stopped with SIGTERM. Right: appends go on,
 import signal
 import time
 
-from kit.shard_probes import probe
 from kit.case import CONTROL, given, until, verdict
 from kit.core_log import cluster
 from kit.nodes import go_without_io_uring
+from kit.shard_probes import probe
 from kit.strace import tampering
 
 go_without_io_uring()

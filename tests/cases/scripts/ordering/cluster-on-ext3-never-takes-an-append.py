@@ -1,5 +1,5 @@
-"""A new cluster's storage nodes keep their folders on ext3, which has direct I/O but no `fallocate`, like ext4
-without extents. Right: it takes an append, as 0.5.0 does, or its nodes refuse to start and say why.
+"""A new cluster's storage nodes keep their folders on ext3, which has direct I/O but no `fallocate`, like
+ext4 without extents. Right: it takes an append, as 0.5.0 does, or its nodes refuse to start and say why.
 `--control` uses ext4 with extents.
 """
 

@@ -1,8 +1,8 @@
-"""docs/promises.md: if every sequencer loses the metalog's newest entries, "storage nodes give them back, or the
-cluster stops if they [...] end in commands that it took while no such node answered". The storage nodes are stalled,
-and a trim, an erasure and a quota are asked for. Then all machines fail, and the sequencers' disks lack their last
-seconds. Right: each command that was confirmed is in force afterwards, or the cluster doesn't serve. --control: the
-storage nodes aren't stalled, so they witness the commands.
+"""docs/promises.md: if every sequencer loses the metalog's newest entries, "storage nodes give them back, or
+the cluster stops if they [...] end in commands that it took while no such node answered". The storage nodes
+are stalled, and a trim, an erasure and a quota are asked for. Then all machines fail, and the sequencers'
+disks lack their last seconds. Right: each command that was confirmed is in force afterwards, or the cluster
+doesn't serve. --control: the storage nodes aren't stalled, so they witness the commands.
 """
 
 import shutil

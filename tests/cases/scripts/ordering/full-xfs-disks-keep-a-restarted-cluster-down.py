@@ -20,7 +20,8 @@ stores = c.named("storage")
 folders = [f"{c.dir}/{name}" for name in stores]
 for folder in folders:
     sh(
-        f"mv {folder} {folder}.old && mkdir {folder} && truncate -s {300 if kind == 'xfs' else 200}M {folder}.img"
+        f"mv {folder} {folder}.old && mkdir {folder} && truncate -s "
+        f"{300 if kind == 'xfs' else 200}M {folder}.img"
     )
     sh(f"mkfs.{kind} -q {folder}.img && mount -o loop {folder}.img {folder} && cp -a {folder}.old/. {folder}")
 c.start()

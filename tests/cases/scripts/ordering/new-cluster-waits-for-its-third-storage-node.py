@@ -1,6 +1,6 @@
-"""A new cluster's three sequencers start first, and are restarted once before any storage node is up. Then two
-of the three storage nodes start. The third stays away, which is within f. Right: the cluster takes an append,
-as in 0.5.0. --control: the sequencers aren't restarted.
+"""A new cluster's three sequencers start first, and are restarted once before any storage node is up. Then
+two of the three storage nodes start. The third stays away, which is within f. Right: the cluster takes an
+append, as in 0.5.0. --control: the sequencers aren't restarted.
 """
 
 import shutil

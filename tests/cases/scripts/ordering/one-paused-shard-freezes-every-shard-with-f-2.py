@@ -6,9 +6,9 @@ Right: a shard of the other group, all of whose replicas run, goes on taking app
 
 import signal
 
-from kit.shard_probes import groups_of, probe, tags_by_shard
 from kit.case import CONTROL, given, option, scratch, verdict
 from kit.nodes import nodes_from_up
+from kit.shard_probes import groups_of, probe, tags_by_shard
 
 SHAPE = ["--storage", option("--storage", 10), "--f", option("--f", 2), "--shards", option("--shards", 4)]
 c = nodes_from_up(scratch(), *SHAPE, "--engines", 1, "--set", "storage.segment=4MiB")

@@ -8,9 +8,9 @@ takes down the last three in turn.
 
 import time
 
-from kit.shard_probes import groups_of, probe, tags_by_shard
 from kit.case import CONTROL, given, option, scratch, until, verdict
 from kit.nodes import nodes_from_up
+from kit.shard_probes import groups_of, probe, tags_by_shard
 
 STORAGE = option("--storage", 6)
 c = nodes_from_up(

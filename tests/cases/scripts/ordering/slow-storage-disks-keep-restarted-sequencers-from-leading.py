@@ -6,10 +6,10 @@ unattended. Right: within 45 s a strong read is answered and an append is acknow
 
 import time
 
-from kit.shard_probes import count_in_logs, keep_appending, slow_down_syncs
 from kit.case import CONTROL, given, option, until, verdict
 from kit.core_log import cluster
 from kit.nodes import go_without_io_uring
+from kit.shard_probes import count_in_logs, keep_appending, slow_down_syncs
 
 SYNC = option("--sync", 0.4 if CONTROL else 1.2)
 go_without_io_uring()
@@ -26,16 +26,19 @@ def reads():
 
 given(until(reads, 5), "it answered no reads on slow disks")
 # The case needs a cut that the sequencers' disks don't yet show as committed, so it may take a few tries.
-for restart in range(1, 4):
+for restart in range(1, 4):  # noqa: B007
     c.stop(*c.named("sequencer"))
     c.start(*c.named("sequencer"))
     since, steps_before = time.monotonic(), count_in_logs(c, "too few witnesses")
-    serves = until(lambda: reads() and any(at > since + 1 and it == 201 for at, it, _ in ended), 45, 0.01)
+    serves = until(
+        lambda since=since: reads() and any(at > since + 1 and it == 201 for at, it, _ in ended), 45, 0.01
+    )
     if not serves:
         break
 verdict(
     serves,
     f"{time.monotonic() - since:.0f} s after restart {restart}, with syncs of {SYNC} s, a strong read "
-    f"{'works' if reads() else 'fails'}, {sum(at > since + 1 and it == 201 for at, it, _ in ended)} appends were "
+    f"{'works' if reads() else 'fails'}, {sum(at > since + 1 and it == 201 for at, it, _ in ended)} "
+    f"appends were "
     f"acknowledged, and leaders stepped down {count_in_logs(c, 'too few witnesses') - steps_before} times",
 )

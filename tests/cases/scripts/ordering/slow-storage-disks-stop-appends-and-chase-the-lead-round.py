@@ -5,10 +5,10 @@ within their 15 s. --control: a sync takes 0.7 s.
 
 import time
 
-from kit.shard_probes import count_in_logs, keep_appending, slow_down_syncs
 from kit.case import CONTROL, option, verdict
 from kit.core_log import cluster
 from kit.nodes import go_without_io_uring
+from kit.shard_probes import count_in_logs, keep_appending, slow_down_syncs
 
 SYNC = option("--sync", 0.7 if CONTROL else 2.0)
 go_without_io_uring()

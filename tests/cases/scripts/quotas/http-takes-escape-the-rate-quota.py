@@ -1,8 +1,8 @@
-"""A tenant has a rate of 50 calls a second, and a queue with 20,000 jobs. For 5 s, 100 consumers take one job at a
-time and acknowledge it, over HTTP.
+"""A tenant has a rate of 50 calls a second, and a queue with 20,000 jobs. For 5 s, 100 consumers take one job
+at a time and acknowledge it, over HTTP.
 
-Right: at most 600 of those calls succeed, which is twice the rate and its burst.
-`--control` makes the same calls through the client protocol.
+Right: at most 600 of those calls succeed, which is twice the rate and its burst. `--control` makes the same
+calls through the client protocol.
 """
 
 import time

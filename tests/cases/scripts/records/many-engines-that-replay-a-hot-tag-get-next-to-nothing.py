@@ -1,7 +1,8 @@
-"""A tag has 100,000 records, all in memory, and a writer adds to it. The cluster has 120 engines, 27 relays and
-f = 2. Four readers on every engine begin to take large pages of the tag, each one page at a time with the usual
-timeout of 10 s. There is no fault. Afterwards eight readers show what the machine can carry. Right: the many got
-at least a quarter of the bytes a second that the eight get. With --control they ask for pages of 1,000 records.
+"""A tag has 100,000 records, all in memory, and a writer adds to it. The cluster has 120 engines, 27 relays
+and f = 2. Four readers on every engine begin to take large pages of the tag, each one page at a time with the
+usual timeout of 10 s. There is no fault. Afterwards eight readers show what the machine can carry. Right: the
+many got at least a quarter of the bytes a second that the eight get. With --control they ask for pages of
+1,000 records.
 """
 
 import collections
@@ -11,11 +12,11 @@ import threading
 import time
 
 import metalog
+from kit.backlogs import metrics
 from kit.case import CONTROL, option, scratch, verdict
 from kit.nodes import nodes_from_up
 from kit.wire import Wire, read_body
 from metalog import request
-from kit.backlogs import metrics
 
 READ, PAGE, F = 5, 6, option("--f", 2)
 c = nodes_from_up(

@@ -1,12 +1,12 @@
-"""A record has several further tags, of which one is held. Its home tag is erased, a trim passes it, and the window of
-IDs ends. Its append is then repeated, and fails with `trimmed`, as it should. Right: the erased data is in no node's
-files and not in the backup. --control: there is no repeat.
+"""A record has several further tags, of which one is held. Its home tag is erased, a trim passes it, and the
+window of IDs ends. Its append is then repeated, and fails with `trimmed`, as it should. Right: the erased
+data is in no node's files and not in the backup. --control: there is no repeat.
 """
 
 import time
 
-from kit.standby import await_backup, backed_up_site, client_of, files_with
 from kit.case import CONTROL, given, scratch, until, verdict
+from kit.standby import await_backup, backed_up_site, client_of, files_with
 from metalog import MetalogError
 
 root, secret = scratch(), b"1 Park Row"

@@ -1,5 +1,5 @@
-"""A booking has a held customer as its further tag, on another shard. The log is trimmed and forgotten,
-so a repeat fails with `trimmed`. One repeat is sent while the customer's storage nodes are paused for 3 s. They
+"""A booking has a held customer as its further tag, on another shard. The log is trimmed and forgotten, so a
+repeat fails with `trimmed`. One repeat is sent while the customer's storage nodes are paused for 3 s. They
 wake, and the cluster is healthy. Right: the next repeat fails with `trimmed` at once, as before, and doesn't
 time out. --control: no repeat is sent during the pause.
 """

@@ -1,8 +1,9 @@
-"""docs/promises.md: "The ID is checked before the condition", and a repeat "whose record only a further tag's hold
-still keeps" fails with `trimmed`. A booking is appended to an account, and to a held order as a further tag. The account
-is trimmed and forgotten. A function that runs again reads the account's last number, as it did the first time, and
-repeats the booking on that condition, just after another has appended. Right: `trimmed`, and not a `conflict` that says
-that nothing was applied and leaves the ID free. --control: the repeat has the first call's condition.
+"""docs/promises.md: "The ID is checked before the condition", and a repeat "whose record only a further tag's
+hold still keeps" fails with `trimmed`. A booking is appended to an account, and to a held order as a further
+tag. The account is trimmed and forgotten. A function that runs again reads the account's last number, as it
+did the first time, and repeats the booking on that condition, just after another has appended. Right:
+`trimmed`, and not a `conflict` that says that nothing was applied and leaves the ID free. --control: the
+repeat has the first call's condition.
 """
 
 from kit.case import CONTROL, given, verdict

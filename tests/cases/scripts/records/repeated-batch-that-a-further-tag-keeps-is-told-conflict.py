@@ -53,7 +53,7 @@ wrong = []
 for n in PAIRS:
     kept = [record.id for record in log.read(f"feed/{n}", after=second[n] - 1).records]
     given(kept == ["line-2"], f"the feed has {kept}")
-    answer = attempt(lambda: send(n, opened[n]))
+    answer = attempt(lambda n=n: send(n, opened[n]))
     print(n, repr(answer), getattr(answer, "outcome", ""))
     if not isinstance(answer, MetalogError) or (answer.code != "trimmed" and answer.outcome == "not_applied"):
         wrong.append(answer)

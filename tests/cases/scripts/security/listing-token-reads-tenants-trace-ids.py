@@ -1,5 +1,5 @@
-"""acme starts a workflow with a `traceparent`, and it waits. A token with only `--read '$workflows/'` then reads the
-dispatchers' tags, for which security.md lists IDs, states, timers and hashed labels.
+"""acme starts a workflow with a `traceparent`, and it waits. A token with only `--read '$workflows/'` then
+reads the dispatchers' tags, for which security.md lists IDs, states, timers and hashed labels.
 
 Right: no record that it gets has acme's trace ID. `--control` starts the workflow without one.
 """

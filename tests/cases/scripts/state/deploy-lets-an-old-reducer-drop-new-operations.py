@@ -1,7 +1,7 @@
-"""docs/state.md: "You may change a reducer at any time", and `version=` is for a state that gets a new shape. A
-deploy teaches the manual's reducer of stock one more operation, `{"returned": N}`, and the state stays a number.
-Only new code sends that. For a moment the old process still serves the same key. Right: each return that is answered
-with True has counted. --control: the old process has stopped.
+"""docs/state.md: "You may change a reducer at any time", and `version=` is for a state that gets a new shape.
+A deploy teaches the manual's reducer of stock one more operation, `{"returned": N}`, and the state stays a
+number. Only new code sends that. For a moment the old process still serves the same key. Right: each return
+that is answered with True has counted. --control: the old process has stopped.
 """
 
 import sys

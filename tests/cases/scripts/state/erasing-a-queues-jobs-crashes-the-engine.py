@@ -1,6 +1,7 @@
-"""A queue has 1,100 jobs that were put with a delay, and are due by now. Two consumers are taking them, and haven't
-acknowledged any yet. An operator erases the jobs, with the tag `NAME/$items` as state.md says. The erasure must
-fall between two of the engine's reads, so that is done with one queue after the other, for up to 80 s.
+"""A queue has 1,100 jobs that were put with a delay, and are due by now. Two consumers are taking them, and
+haven't acknowledged any yet. An operator erases the jobs, with the tag `NAME/$items` as state.md says. The
+erasure must fall between two of the engine's reads, so that is done with one queue after the other, for up to
+80 s.
 
 Right: the engine keeps running. `--control` erases another tag.
 """
@@ -45,9 +46,9 @@ def main():
                 ]
                 for thread in threads:
                     thread.start()
-                until(lambda: len(taken) > 3, 1, gap=0.005)
+                until(lambda taken=taken: len(taken) > 3, 1, gap=0.005)
                 time.sleep(random.random() * 0.01)
-                refused(lambda: root.erase("acme/other" if CONTROL else name + "/$items"))
+                refused(lambda name=name: root.erase("acme/other" if CONTROL else name + "/$items"))
                 erasures += 1
                 time.sleep(0.05)
                 stop.set()

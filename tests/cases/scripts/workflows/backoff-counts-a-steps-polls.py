@@ -1,6 +1,6 @@
-"""docs/workflows.md: with `backoff=(1, 3600)` the pauses "double from about the first number to the second". A step polls
-an outside job 15 times with `RetryAfter(5)`, and then fails for the first time. Right: it is called again within
-seconds. --control: it doesn't poll first.
+"""docs/workflows.md: with `backoff=(1, 3600)` the pauses "double from about the first number to the second".
+A step polls an outside job 15 times with `RetryAfter(5)`, and then fails for the first time. Right: it is
+called again within seconds. --control: it doesn't poll first.
 """
 
 from kit.case import BIN, CONTROL, given, verdict

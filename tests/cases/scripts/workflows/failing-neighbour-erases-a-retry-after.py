@@ -1,7 +1,8 @@
-"""A shipment makes two steps at once, at a provider that is in trouble. One is told to come back in an hour, and raises
-`RetryAfter(3600)`. The other gets an ordinary error at about the same time, and has `retries=0`, as every step has from
-its second run on. Right: the first step is called once, "and no sooner" again. --control: the other step fails a second
-later. Forty shipments try, with gaps of 0 to 4 ms between the two answers. --sdk=aio,ts.
+"""A shipment makes two steps at once, at a provider that is in trouble. One is told to come back in an hour,
+and raises `RetryAfter(3600)`. The other gets an ordinary error at about the same time, and has `retries=0`,
+as every step has from its second run on. Right: the first step is called once, "and no sooner" again.
+--control: the other step fails a second later. Forty shipments try, with gaps of 0 to 4 ms between the two
+answers. --sdk=aio,ts.
 """
 
 import time

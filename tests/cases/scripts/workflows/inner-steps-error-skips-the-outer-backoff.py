@@ -1,7 +1,7 @@
-"""A step has `backoff=(600, 3600)`, since its provider locks out callers that retry quickly. It makes its request in an
-inner step, which may have no backoff of its own. The provider is down. Right: after the inner step's three quick
-retries, the step pauses for minutes, and the workflow is `waiting`. --control: the step makes the request itself.
---sdk=py,aio,ts.
+"""A step has `backoff=(600, 3600)`, since its provider locks out callers that retry quickly. It makes its
+request in an inner step, which may have no backoff of its own. The provider is down. Right: after the inner
+step's three quick retries, the step pauses for minutes, and the workflow is `waiting`. --control: the step
+makes the request itself. --sdk=py,aio,ts.
 """
 
 import time
@@ -18,7 +18,8 @@ async def ship(context, is_inner):
 TS = """
 async function ship(context, isInner) {
   const request = (key) => bank("label", key, context.id);
-  await context.step("book", isInner ? () => context.step("request", request) : request, { backoffMs: [600_000, 3_600_000] });
+  await context.step("book", isInner ? () => context.step("request", request) : request,
+      { backoffMs: [600_000, 3_600_000] });
 }
 """
 

@@ -1,7 +1,8 @@
-"""An order of version 41 waits for an approval before it pays out. Version 42 asks for that in another way, and has no
-such wait. `workflows check --to 42` says that the order doesn't fit. The operator moves it all the same, since a
-workflow that "doesn't fit stops with HistoryMismatch before any effect", and "the names of steps and waits are
-compared". Right: nothing is paid out. --control: the wait has a timeout of a day. --sdk=py,aio,ts.
+"""An order of version 41 waits for an approval before it pays out. Version 42 asks for that in another way,
+and has no such wait. `workflows check --to 42` says that the order doesn't fit. The operator moves it all the
+same, since a workflow that "doesn't fit stops with HistoryMismatch before any effect", and "the names of
+steps and waits are compared". Right: nothing is paid out. --control: the wait has a timeout of a day.
+--sdk=py,aio,ts.
 """
 
 import time

@@ -1,6 +1,7 @@
-"""The cluster is upgraded, and the function still has the SDK of 0.5.0 (beside METALOG_OLD_BINARY), as between steps
-3 and 4 of the changelog. An operator closes an account's signals, which "stay closed for good". The account makes a
-checkpoint, and the log is trimmed. Right: a further deposit is refused. --control: the function has the new SDK.
+"""The cluster is upgraded, and the function still has the SDK of 0.5.0 (beside METALOG_OLD_BINARY), as
+between steps 3 and 4 of the changelog. An operator closes an account's signals, which "stay closed for good".
+The account makes a checkpoint, and the log is trimmed. Right: a further deposit is refused. --control: the
+function has the new SDK.
 """
 
 from pathlib import Path

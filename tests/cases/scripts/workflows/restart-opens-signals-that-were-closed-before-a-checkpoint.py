@@ -1,6 +1,6 @@
-"""A till closes its signals, which "stay closed for good", and makes a checkpoint. Its next round fails in a step,
-and is restarted. The copy drains its payments, and then prints a report. A payment comes during that step. Right: it
-is refused or taken, or the restart is refused. --control: there is no checkpoint.
+"""A till closes its signals, which "stay closed for good", and makes a checkpoint. Its next round fails in a
+step, and is restarted. The copy drains its payments, and then prints a report. A payment comes during that
+step. Right: it is refused or taken, or the restart is refused. --control: there is no checkpoint.
 """
 
 from kit.case import CONTROL, given, until, verdict

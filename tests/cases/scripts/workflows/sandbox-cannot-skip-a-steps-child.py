@@ -1,6 +1,6 @@
-"""A step may begin children and sleeps of its own, and "sleeps go by" a sandbox's clock. A step awaits a child that
-sleeps for a week, as in temporalio/sdk-java 1565. Right: `advance(days=8)` returns, and the parent has completed.
---control: the workflow awaits the child outside a step.
+"""A step may begin children and sleeps of its own, and "sleeps go by" a sandbox's clock. A step awaits a
+child that sleeps for a week, as in temporalio/sdk-java 1565. Right: `advance(days=8)` returns, and the parent
+has completed. --control: the workflow awaits the child outside a step.
 """
 
 from kit.case import BIN, CONTROL, verdict

@@ -1,6 +1,6 @@
 """docs/testing-workflows.md: "Sleeps, timeouts, retries, ... go by that clock". A test runs a workflow with
-`workflow.run` in a thread, and skips two hours past its sleep of one. Right: the run ends within 15 s. --control:
-the cluster runs it.
+`workflow.run` in a thread, and skips two hours past its sleep of one. Right: the run ends within 15 s.
+--control: the cluster runs it.
 """
 
 import threading

@@ -7,8 +7,8 @@ acknowledged and lost." In the control the workflow runs after the finalizing.
 import time
 
 from kit.case import BIN, CONTROL, given, old_binary, verdict
-from metalog import workflow
 from kit.deployed import Site
+from metalog import workflow
 
 site = Site([f"127.0.0.{i}" for i in (1, 2, 3)], "--shards", 2, binary=old_binary("0.5.0"))
 client = site.client()
