@@ -139,8 +139,9 @@ Status SimStandby::start_cluster() {
     }
   }
   const backup::Goal& goal = *machines.front().report.promotion;
-  const State state = site_.promoted(goal.point.state, static_cast<uint32_t>(goal.step.restore));
-  if (state.incarnations().current() != goal.step.restore) return Failure{"its restore has another ID"};
+  const Result<State> promoted = site_.promoted(goal.point.state, goal.step.restore);
+  if (!promoted) return promoted.failure();
+  const State& state = *promoted;
   rig_.bucket.heal();
   const Result<backup::Restorable> point = with_later_history(rig_.bucket, goal.point, false);
   if (!point) return point.failure();

@@ -306,10 +306,11 @@ constexpr int kSkippedEpochs = 1000;
 Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,
                              uint32_t drawn_bits) {
   if (Status fits = check_founding(options); !fits) return fits.failure();
-  return restored_state(manifest, backup::plan_placement(manifest, options), drawn_bits);
+  return restored_state(manifest, backup::plan_placement(manifest, options), drawn_bits, false);
 }
 
-State restored_state(const backup::Manifest& manifest, const entry::Founding& plan, uint32_t drawn_bits) {
+State restored_state(const backup::Manifest& manifest, const entry::Founding& plan, uint32_t drawn_bits,
+                     bool loses_nothing) {
   const State& cut = manifest.state;
   CHECK(plan.replicas.size() == cut.shard_count() && plan.f == cut.f());
   // Each shard's epoch ends, which settles its open links. No boot is named, so the leader then appoints a
@@ -325,9 +326,10 @@ State restored_state(const backup::Manifest& manifest, const entry::Founding& pl
   const auto order = [&](const Entry& entry) {
     CHECK(state.apply(encode_entry(state.hash(), entry, cut.term())));
   };
+  const uint64_t prefix = loses_nothing ? kLosslessRestoreBits : kPausingRestoreBits;
   // The cut's incarnation must end exactly there, or these entries would pass for those that followed it
   // before.
-  order(entry::NewIncarnation{id_for_restore(kPausingRestoreBits | (hash & 0xffff) << 32 | low_half)});
+  order(entry::NewIncarnation{id_for_restore(prefix | (hash & 0xffff) << 32 | low_half)});
   order(entry::Membership{plan.members});
   if (!state.may_serve()) order(entry::Upgrade{kSecondClusterVersion});
   // A host that was left out may have batches of epochs that its anchor doesn't know of yet. Those epochs

@@ -22,8 +22,10 @@ Status check_identity(ClusterId copied, const State& cut, ClusterId configured,
 // same ID only if it gets the same State.
 Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,
                              uint32_t drawn_bits);
-// The same for a standby, whose placement was fixed before.
-State restored_state(const backup::Manifest& manifest, const entry::Founding& plan, uint32_t drawn_bits);
+// The same for a standby, whose placement was fixed before. It `loses_nothing` if the log has stopped at the
+// cut.
+State restored_state(const backup::Manifest& manifest, const entry::Founding& plan, uint32_t drawn_bits,
+                     bool loses_nothing);
 
 struct RestoreOptions {
   // These must outlive the actor. Only blocking reads touch the backup's folder.

@@ -36,6 +36,8 @@ void Watermarks::judge(Address client, Watermark& watermark) {
     in_doubt_.erase(client);
     // It holds for good, even when its incarnation is forgotten.
     if (watermark.incarnation != incarnation_) watermark.incarnation = {};
+    // The standby takes the log over from an earlier incarnation, and would call this one lost.
+    if (is_stopped_) return;
     tell_facts(client, watermark.wishes);
     env_.send(client, wire::Incarnation{.incarnation = incarnation_, .tail = state.tail()});
   } else if (state.incarnations().knows(watermark.incarnation)) {
@@ -48,9 +50,8 @@ void Watermarks::judge(Address client, Watermark& watermark) {
 
 void Watermarks::tell_facts(Address client, uint32_t wishes) {
   const State& state = feed_.state();
-  const std::optional<IncarnationId> restore = state.incarnations().last_restore();
-  const wire::LastRestore last{.backups_tail =
-                                   restore ? state.incarnations().find(*restore)->tail_before : SeqNum()};
+  const std::optional<SeqNum> restore = state.incarnations().last_loss();
+  const wire::LastRestore last{.backups_tail = restore.value_or(SeqNum())};
   if ((wishes & wire::LogFacts::kWish) != 0 && (restore || state.name() != 0))
     return env_.send(client, wire::LogFacts{last, state.name()});
   if ((wishes & wire::LastRestore::kWish) != 0 && restore) env_.send(client, last);
@@ -65,6 +66,7 @@ void Watermarks::declare_lost(Address client) {
 void Watermarks::on_new_incarnation() {
   incarnation_ = feed_.state().incarnations().current();
   name_ = feed_.state().name();
+  is_stopped_ = feed_.state().handover().stops_log;
   for (auto& [client, watermark] : watermarks_) {
     if (!lost_.contains(client)) judge(client, watermark);
   }

@@ -21,7 +21,9 @@ class Watermarks {
   void on_resume(Address client, const wire::Resume& resume);
   // Call it after each entry and snapshot, before anything is answered from them.
   void follow_incarnation() {
-    if (incarnation_ != feed_.state().incarnations().current() || name_ != feed_.state().name())
+    const State& state = feed_.state();
+    if (incarnation_ != state.incarnations().current() || name_ != state.name() ||
+        is_stopped_ != state.handover().stops_log)
       on_new_incarnation();
   }
   // Call it every turn.
@@ -50,7 +52,8 @@ class Watermarks {
   Feed& feed_;
   const std::function<void(Address, const Refusal&)> turn_away_;
   IncarnationId incarnation_{};
-  uint64_t name_ = 0;  // A cluster gets it with the entry after its founding.
+  uint64_t name_ = 0;        // A cluster gets it with the entry after its founding.
+  bool is_stopped_ = false;  // For a handover.
   std::map<Address, Watermark> watermarks_;
   // Clients that name an incarnation which this engine doesn't know. That barrier will show whether it is
   // only behind.

@@ -219,9 +219,9 @@ class StandbyHost {
   // Only the sequencers' folders are still to be written. They carry the erasures and fences that follow the
   // point.
   Status finish(const Goal& goal) {
-    const State state = site_.promoted(goal.point.state, static_cast<uint32_t>(goal.step.restore));
-    if (state.incarnations().current() != goal.step.restore)
-      return Failure{"the promotion was begun by another release: use the same on every host"};
+    const Result<State> promoted = site_.promoted(goal.point.state, goal.step.restore);
+    if (!promoted) return promoted.failure();
+    const State& state = *promoted;
     Result<backup::Restorable> point = backup::with_later_history(bucket_, goal.point, false);
     for (; !point; point = backup::with_later_history(bucket_, goal.point, false)) {
       note_problem("it can't finish the promotion: " + point.failure().message);

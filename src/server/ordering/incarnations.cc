@@ -10,6 +10,10 @@ namespace {
 
 constexpr int kRestoreIdDigits = 16;
 
+bool begins_with_restore(const Incarnations::Incarnation& one) {
+  return Lineage{one.id, one.first}.restore().has_value();
+}
+
 }  // namespace
 
 std::string format_restore_id(IncarnationId id) {
@@ -25,10 +29,15 @@ std::optional<IncarnationId> parse_restore_id(std::string_view digits) {
 }
 
 std::optional<IncarnationId> Incarnations::last_restore() const {
-  const auto found = std::find_if(kept.rbegin(), kept.rend(), [](const Incarnation& one) {
-    return Lineage{one.id, one.first}.restore().has_value();
-  });
+  const auto found = std::find_if(kept.rbegin(), kept.rend(), begins_with_restore);
   return found == kept.rend() ? std::nullopt : std::optional(found->id);
+}
+
+std::optional<SeqNum> Incarnations::last_loss() const {
+  const auto found = std::find_if(kept.rbegin(), kept.rend(), [](const Incarnation& one) {
+    return begins_with_restore(one) && !is_lossless(one.id);
+  });
+  return found == kept.rend() ? std::nullopt : std::optional(found->tail_before);
 }
 
 void Incarnations::begin(const Incarnation& incarnation) {

@@ -22,7 +22,14 @@ inline bool is_of_restore(IncarnationId id) { return id == id_for_restore(static
 // Up to release 0.4.0, a restore paused only registered functions, and an upgrade must not pause the others
 // afterwards. So the IDs of later restores begin with these 16 bits.
 inline constexpr uint64_t kPausingRestoreBits = uint64_t{0x5e57} << 48;
-inline bool pauses_every_function(uint64_t restore) { return restore >> 48 == kPausingRestoreBits >> 48; }
+// That of a handover with no loss begins with these. No number is given out twice after it.
+inline constexpr uint64_t kLosslessRestoreBits = uint64_t{0x5e56} << 48;
+inline bool is_lossless(IncarnationId restore) {
+  return static_cast<uint64_t>(restore) >> 48 == kLosslessRestoreBits >> 48;
+}
+inline bool pauses_every_function(uint64_t restore) {
+  return restore >> 48 == kPausingRestoreBits >> 48 || is_lossless(IncarnationId{restore});
+}
 
 // As `metalog restore --join` takes it.
 std::string format_restore_id(IncarnationId id);
@@ -82,6 +89,8 @@ struct Incarnations {
                        [](const Incarnation& one) { return is_of_restore(one.id); });
   }
   std::optional<IncarnationId> last_restore() const;
+  // Where the last restore that may have lost records cut the log.
+  std::optional<SeqNum> last_loss() const;
 
   // The incarnation of an entry that has been applied. Empty if it is compacted.
   std::optional<IncarnationId> at(MetaIndex index) const {

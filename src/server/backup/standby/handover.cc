@@ -137,7 +137,7 @@ Result<std::optional<Goal>> Handover::decide(uint32_t drawn_bits) {
   const HandoverStep decision{
       .kind = Kind::kDecided,
       .site = site_.id(),
-      .restore = site_.promoted(goal->point.state, drawn_bits).incarnations().current(),
+      .restore = site_.promoted(goal->point.state, drawn_bits, goal->is_final()).incarnations().current(),
       .life = goal->point.life.number,
       .point = goal->point.name};
   if (Status added = add_step(bucket_, *goal, decision); !added) return added.failure();

@@ -32,8 +32,14 @@ State Site::standing_by(State point, const entry::Boot& boot) const {
   return point;
 }
 
-State Site::promoted(const State& point, uint32_t drawn_bits) const {
-  return restored_state({cluster_, point}, plan_, drawn_bits);
+State Site::promoted(const State& point, uint32_t drawn_bits, bool loses_nothing) const {
+  return restored_state({cluster_, point}, plan_, drawn_bits, loses_nothing);
+}
+
+Result<State> Site::promoted(const State& point, IncarnationId restore) const {
+  State state = promoted(point, static_cast<uint32_t>(restore), is_lossless(restore));
+  if (state.incarnations().current() == restore) return state;
+  return Failure{"the promotion was begun by another release: use the same on every host"};
 }
 
 }  // namespace metalog::backup

@@ -35,7 +35,9 @@ class Site {
   // A point's State, as a storage loop gets it until the promotion,
   State standing_by(State point, const entry::Boot& boot = {}) const;
   // and as the sequencers get it then. See `restored_state`.
-  State promoted(const State& point, uint32_t drawn_bits) const;
+  State promoted(const State& point, uint32_t drawn_bits, bool loses_nothing) const;
+  // The same after the decision. It fails unless that yields the decision's ID.
+  Result<State> promoted(const State& point, IncarnationId restore) const;
 
  private:
   ClusterId cluster_;

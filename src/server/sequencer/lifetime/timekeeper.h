@@ -22,6 +22,8 @@ class Timekeeper {
 
   // `serving` says whether the time since the last call counts. Returns the tick that is due, if any.
   std::optional<entry::Tick> advance(bool serving);
+  // The time since the last call doesn't count, and no tick may be ordered.
+  void stand_still() { advanced_at_ = clock_.now(); }
 
  private:
   uint64_t least_time_ms() const;

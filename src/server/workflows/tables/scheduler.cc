@@ -60,7 +60,8 @@ void Scheduler::read(const std::string& prefix) {
     return context_.log.erasures(UINT64_MAX, [this, prefix](const Reply<std::string>& reply) {
       if (!reply) return finish(prefix, Context::kPause);
       const auto last = static_cast<uint64_t>(decode<wire::ErasedTags>(*reply).value().last_restore);
-      restore_ = pauses_every_function(last) ? last : 0;  // Others may have cluster version 1.
+      // The oldest restores may have cluster version 1.
+      restore_ = pauses_every_function(last) && !is_lossless(IncarnationId{last}) ? last : 0;
       read(prefix);
     });
   }
