@@ -5,6 +5,7 @@
 #include "cli/cluster/local_cluster.h"
 #include "cli/commands.h"
 #include "cli/restore_source.h"
+#include "cli/restore_target.h"
 #include "cli/secret_choice.h"
 #include "cli/validators.h"
 #include "server/node/back_up.h"
@@ -17,6 +18,7 @@ namespace {
 struct BackupFlags {
   BucketPlace place;
   bool follow = false;
+  bool takes_over = false;
   std::optional<std::string> keep;
   std::optional<std::string> sweep;
   std::string dir;
@@ -84,17 +86,28 @@ Status run_follow(const BackupFlags& flags, const ClusterAccess& source, const B
   return follow(source, flags.place, std::move(options));
 }
 
+Status run_take_over(const BackupFlags& flags, const ClusterAccess& source) {
+  const std::string file = flags.config.empty()
+                               ? LocalCluster::config_file(flags.dir.empty() ? kDefaultClusterDir : flags.dir)
+                               : flags.config;
+  if (Status taken = take_over(source, reached_as_in(file, flags.place)); !taken)
+    return Failure{text("can't take ", flags.place.url, " over: ", taken.failure().message)};
+  std::cout << flags.place.url << " now belongs to this cluster, whose backup goes on within ten seconds.\n";
+  return {};
+}
+
 Status run_backup(const BackupFlags& flags) {
   constexpr uint64_t kLeastRate = 64 * kKiB;
   const Result<uint64_t> rate =
       flags.rate ? parse_quantity(*flags.rate, Unit::kBytes) : BackupOptions().bytes_per_second;
   if (!rate) return Failure{"--rate: " + rate.failure().message};
   if (*rate < kLeastRate) return Failure{"--rate: it must be at least 64KiB"};
-  if (flags.place.is_s3() && !flags.follow)
+  if (flags.place.is_s3() && !flags.follow && !flags.takes_over)
     return Failure{"a bucket takes only a continuous backup: add --follow"};
   Result<ClusterAccess> source = find_source(flags);
   if (!source) return source.failure();
   flags.secret.apply(source->secret_file);
+  if (flags.takes_over) return run_take_over(flags, *source);
 
   ProgressLine line;
   BackupOptions options{.bytes_per_second = *rate,
@@ -144,6 +157,10 @@ void add_backup_command(CLI::App& app) {
                      "times the log's growth, and more while the log is quiet or trims outrun it");
   auto* follow =
       command.add_flag("--follow", flags->follow, "Keeps copying, so that any recent second can be restored");
+  command
+      .add_flag("--take-over", flags->takes_over,
+                "Only makes this cluster the owner of a continuous backup that another copy of it has")
+      ->excludes(follow);
   command.add_option("--keep", flags->keep, "How far back a restore can go (default 24h)")->needs(follow);
   command
       .add_option("--sweep", flags->sweep, "How often erased bytes are taken out of the backup (default 24h)")

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "cli/restore_claim.h"
 #include "cli/restore_source.h"
 #include "cli/restore_target.h"
 #include "cli/validators.h"
@@ -18,6 +19,7 @@ struct RestoreFlags : TargetFlags {
   std::optional<IncarnationId> join;
   std::optional<uint64_t> fences_above;
   bool check = false;
+  bool takes_over = false;
 };
 
 class RestoreCommand {
@@ -132,24 +134,39 @@ class RestoreCommand {
                "check the ID, and give every host the same of all three",
                source_.flags_to_join().empty() ? "" : ", and the same --point", ". Nothing was changed")};
     }
-    // It comes first, so that the other hosts needn't wait for this one.
-    if (!flags_.join && !flags_.config.empty())
-      std::cout << "This begins a new restore. On the other hosts, add --join " << format_restore_id(id)
-                << source_.flags_to_join() << std::endl;
     return state;
+  }
+
+  RestoreClaim claim_for(const Config& config, const State& state) const {
+    using Leave = RestoreClaim::Leave;
+    // Without [backup], `metalog backup --follow` may back the cluster up.
+    const bool is_source =
+        config.backup.place.url.empty() ? flags_.takes_over : config.backup.place.url == flags_.place.url;
+    return {is_source ? flags_.reachable_place() : config.backup_place(), config.cluster, state,
+            flags_.takes_over ? Leave::kTakesOver
+            : flags_.join     ? Leave::kJoins
+                              : Leave::kNone};
   }
 
   // `before_start` runs when the data is in place, and the nodes can't start yet.
   Status restore(const Config& config, const std::vector<NodeConfig>& nodes,
                  const std::function<Status()>& before_start) {
-    Result<State> state = draw_or_join(config);
+    const Result<State> state = draw_or_join(config);
     if (!state) return state.failure();
-    FolderRestore folders(config, nodes, manifest_, std::move(*state));
+    const RestoreClaim claim = claim_for(config, *state);
+    FolderRestore folders(config, nodes, manifest_, *state);
     if (flags_.fences_above) folders.old_metalogs().take_fence(*flags_.fences_above);
     const auto progress = [this](uint64_t done, uint64_t total) {
       line_.show(done, total, in_mebibytes(done) + " checked and written");
     };
     const auto fetch = [&]() -> Result<Disk*> {
+      if (Status may = claim.check(folders.old_metalogs()); !may)
+        return Failure{may.failure().message + ". Nothing was changed"};
+      // It comes early, so that the other hosts needn't wait for this one.
+      if (!flags_.join && !flags_.config.empty())
+        std::cout << "This begins a new restore. On the other hosts, add --join "
+                  << format_restore_id(state->incarnations().current()) << source_.flags_to_join()
+                  << std::endl;
       Result<Disk*> folder =
           source_.fetch(std::bind_front(&FolderRestore::needs, &folders), folders.scratch_folder(), line_);
       const Status added = folder ? source_.add_later_history(folders.old_metalogs()) : Status();
@@ -160,6 +177,7 @@ class RestoreCommand {
     const Result<std::vector<std::string>> old = folders.install();
     if (!old) return old.failure();
     if (Status status = before_start(); !status) return status;
+    if (Status status = claim.make(folders.old_metalogs()); !status) return status;
     if (Status status = folders.finish(); !status) return status;
     std::cout << "Restored " << describe_cut() << " to " << nodes.size() << " nodes.\n"
               << describe_erasures(folders.old_metalogs()) << describe_fences(folders.old_metalogs())
@@ -207,6 +225,8 @@ void add_restore_command(CLI::App& app) {
   constexpr uint64_t kHighestFence = 9'000'000'000'000'000;
   command.add_option("--fences-above", flags->fences_above, "Locks' fences go on above this number")
       ->transform(whole_number(0, kHighestFence));
+  command.add_flag("--take-over", flags->takes_over,
+                   "Gives the restored cluster the backup's place, even if the original may still run");
   command.add_flag("--check", flags->check, "Only reads all of the backup, and says whether it is sound");
   on_run(command, [flags] { return run_restore(*flags); });
 }

@@ -112,9 +112,7 @@ class BucketSource final : public RestoreSource {
         "tag that was erased while the backup ran")};
   }
 
-  std::string flags_to_join() const override {
-    return text(" --point ", point_.id().life, '.', point_.id().index);
-  }
+  std::string flags_to_join() const override { return " --point " + point_.id().name(); }
 
   std::string describe_erasures() const override {
     if (flags_.despite_erasures)
@@ -159,7 +157,7 @@ std::optional<backup::PointId> parse_point(Bytes written) {
   backup::PointId id;
   const char* dot = std::from_chars(written.begin(), written.end(), id.life).ptr;
   if (dot != written.end()) std::from_chars(dot + 1, written.end(), id.index.value);
-  return text(id.life, '.', id.index) == written ? std::optional(id) : std::nullopt;
+  return id.name() == written ? std::optional(id) : std::nullopt;
 }
 
 }  // namespace
@@ -203,7 +201,9 @@ void PointFlags::add_to(CLI::App& command) {
                        "The newest point that has no later record")
                    ->transform(whole_number())
                    ->excludes(at);
-  group.add_option_function<std::string>("--point", take_point, "The point that another host has restored")
+  group
+      .add_option_function<std::string>(
+          "--point", take_point, "The point that another host has restored, or that a refusal has named")
       ->type_name("POINT")
       ->excludes(at, upto);
   group
@@ -229,8 +229,8 @@ Result<std::unique_ptr<RestoreSource>> RestoreSource::open(const BucketPlace& pl
   Result<backup::Restorable> point = backup::Restorable::find(**bucket, flags.choice);
   if (!point) return Failure{text("can't restore from ", place.url, ": ", point.failure().message)};
   std::cout << "The backup's points go from " << format_time(point->oldest_ms()) << " to "
-            << format_time(point->newest_ms()) << ". This is point " << point->id().life << '.'
-            << point->id().index << ", of " << format_time(point->name().time_ms) << '.' << std::endl;
+            << format_time(point->newest_ms()) << ". This is point " << point->id().name() << ", of "
+            << format_time(point->time_ms()) << '.' << std::endl;
   return std::unique_ptr<RestoreSource>(
       std::make_unique<BucketSource>(std::move(*bucket), std::move(*point), flags));
 }

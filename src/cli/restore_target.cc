@@ -30,13 +30,12 @@ CLI::Option* TargetFlags::add_to(CLI::App& command, bool makes_cluster) {
   return file;
 }
 
-BucketPlace TargetFlags::reachable_place() const {
-  BucketPlace full = place;
-  const Result<Config> own = load_config(config_file());
-  if (!own || own->backup.place.url != place.url) return full;
-  if (full.endpoint.empty()) full.endpoint = own->backup.place.endpoint;
-  if (full.region.empty()) full.region = own->backup.place.region;
-  return full;
+BucketPlace reached_as_in(const std::string& config_file, BucketPlace place) {
+  const Result<Config> own = load_config(config_file);
+  if (!own || own->backup.place.url != place.url) return place;
+  if (place.endpoint.empty()) place.endpoint = own->backup.place.endpoint;
+  if (place.region.empty()) place.region = own->backup.place.region;
+  return place;
 }
 
 Result<LocalCluster> TargetFlags::open_or_create_for(const State& cut) const {

@@ -23,8 +23,13 @@ constexpr Duration kLookAgain = 200ms;
 // The log is stopped until the standby has caught up.
 constexpr uint64_t kLongestLagMs = 30'000;
 
+struct StandbyFlags : TargetFlags {
+  bool same_names = false;
+};
+
 struct PromoteFlags : TargetFlags {
   bool force = false;
+  bool takes_over = false;
   bool cancel = false;
   bool check = false;
   int timeout_seconds = 60;
@@ -45,18 +50,19 @@ Result<Target> target_of(const TargetFlags& flags) {
 }
 
 Status create_local_cluster(const TargetFlags& flags, backup::Bucket& bucket) {
-  Result<backup::WholePoint> point = backup::newest_point(bucket);
-  for (bool is_first = true; !point && point.failure().error_number == EAGAIN; is_first = false) {
+  Result<Goal> goal = backup::newest_point(bucket);
+  for (bool is_first = true; !goal && goal.failure().error_number == EAGAIN; is_first = false) {
     if (is_first) std::cerr << "Waiting for the backup's first copy...\n";
     std::this_thread::sleep_for(1s);
-    point = backup::newest_point(bucket);
+    goal = backup::newest_point(bucket);
   }
-  if (!point) return point.failure();
+  if (!goal) return goal.failure();
   if (Status made = make_folders(flags.dir); !made) return made;
-  const Result<LocalCluster> cluster = flags.open_or_create_for(point->state);
+  const Result<LocalCluster> cluster = flags.open_or_create_for(goal->point.state);
   if (!cluster) return cluster.failure();
-  return replace_file(flags.config_file(),
-                      format_config(with_identity_of(cluster->config(), point->life.cluster, point->state)));
+  return replace_file(
+      flags.config_file(),
+      format_config(with_identity_of(cluster->config(), goal->point.life.cluster, goal->point.state)));
 }
 
 std::string describe(const Goal& goal) {
@@ -65,13 +71,13 @@ std::string describe(const Goal& goal) {
   const std::string paused = "No workflow's function is called until you run `metalog functions resume`.\n";
   if (goal.is_final()) return end + ". The old site had stopped there, so nothing is lost.\n" + paused;
   return text(
-      end, ", as of ", format_time(goal.point.name.time_ms),
+      end, ", as of ", format_time(goal.point.time_ms()),
       ".\nWhat the old site did after that moment is lost, and steps that had their effects then will run "
       "again. Erase again any tag that was erased later. Keep the old site stopped.\n",
       paused);
 }
 
-Status run_standby_command(const TargetFlags& flags) {
+Status run_standby_command(const StandbyFlags& flags) {
   const auto with_place = [&](const Failure& failure) {
     return Failure{text("can't follow ", flags.place.url, ": ", failure.message)};
   };
@@ -84,7 +90,7 @@ Status run_standby_command(const TargetFlags& flags) {
   }
   const Result<Target> target = target_of(flags);
   if (!target) return target.failure();
-  const Result<Goal> goal = run_standby(target->config, target->nodes, **bucket);
+  const Result<Goal> goal = run_standby(target->config, target->nodes, **bucket, flags.same_names);
   if (!goal) return with_place(goal.failure());
   std::cout << describe(*goal) << "This host's nodes can start.\n";
   return {};
@@ -119,11 +125,11 @@ Status check_readiness(const Target& target, const StandbyMark& mark) {
 }
 
 // It leaves the old site stopped only if the standby is promoted, or if the bucket can't be reached.
-Result<Goal> await_decision(backup::Bucket& bucket, backup::Handover& handover, Duration timeout) {
-  const auto bits = static_cast<uint32_t>(random_id());
+Result<Goal> await_decision(backup::Bucket& bucket, backup::Handover& handover, const backup::Ticket& ticket,
+                            Duration timeout) {
   const Time deadline = monotonic_now() + timeout;
   for (bool is_decided = false;; std::this_thread::sleep_for(kLookAgain)) {
-    Result<std::optional<Goal>> goal = handover.decide(bits);
+    Result<std::optional<Goal>> goal = handover.decide(ticket);
     if (goal && *goal) return std::move(**goal);
     const int error = goal ? 0 : goal.failure().error_number;
     if (!goal && (is_decided || error == ECANCELED || error == EBUSY)) return goal.failure();
@@ -163,13 +169,24 @@ Status run_promote(const PromoteFlags& flags) {
     if (Status ready = check_readiness(*target, *mark); !ready || flags.check) return ready;
   }
   const backup::Site site(target->config.cluster, target->config.sequencer_options());
-  backup::Handover handover(**bucket, site, *mark->position, flags.force);
+  const auto sequencer = std::ranges::find(target->nodes, Role::kSequencer, &NodeConfig::role);
+  if (sequencer == target->nodes.end())
+    return Failure{"can't promote from here: run this on a host with a sequencer"};
+  const auto ticket = backup::Ticket::draw(sequencer->name, random_id());
+  if (Status saved = save_ticket(target->config, ticket); !saved) return saved;
+  using Mode = backup::Handover::Mode;
+  const Mode mode = flags.takes_over ? Mode::kTakingOver : flags.force ? Mode::kForced : Mode::kPlanned;
+  backup::Handover handover(**bucket, site, *mark->position, mode);
   if (Status asked = handover.ask(); !asked) return Failure{"can't promote: " + asked.failure().message};
   if (!flags.force)
     std::cout << "The old site is asked to stop. If this is interrupted, run it again, or with --cancel."
               << std::endl;
-  const Result<Goal> goal = await_decision(**bucket, handover, std::chrono::seconds(flags.timeout_seconds));
+  const Result<Goal> goal =
+      await_decision(**bucket, handover, ticket, std::chrono::seconds(flags.timeout_seconds));
   if (!goal) return goal.failure();
+  if (Status own = check_ticket(target->config, target->nodes, backup::Ticket::of(site, *goal->decision));
+      !own)
+    return own;
   std::cout << describe(*goal) << "On each host, `metalog standby` ends as soon as its nodes can start.\n";
   return {};
 }
@@ -177,9 +194,11 @@ Status run_promote(const PromoteFlags& flags) {
 }  // namespace
 
 void add_standby_commands(CLI::App& app) {
-  const auto own = std::make_shared<TargetFlags>();
+  const auto own = std::make_shared<StandbyFlags>();
   CLI::App& standby = *app.add_subcommand("standby", "Keep restoring a continuous backup, until a promotion");
   own->add_to(standby);
+  standby.add_flag("--same-names", own->same_names,
+                   "Follows a promoted site that has this one's names and addresses");
   on_run(standby, [own] { return run_standby_command(*own); });
 
   const auto flags = std::make_shared<PromoteFlags>();
@@ -188,6 +207,10 @@ void add_standby_commands(CLI::App& app) {
   flags->add_to(promote, false);
   auto* force = promote.add_flag("--force", flags->force,
                                  "Doesn't wait for the old site, so what it hasn't backed up is lost");
+  promote
+      .add_flag("--take-over", flags->takes_over,
+                "Goes on even if two copies of the cluster have laid claim to the backup")
+      ->needs(force);
   auto* cancel =
       promote.add_flag("--cancel", flags->cancel, "Lets the old site go on, after an interrupted promotion")
           ->excludes(force);

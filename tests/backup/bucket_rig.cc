@@ -15,8 +15,17 @@ Host& BucketRig::add_copier(SimCluster& source, const std::string& node) {
                                                         make, {.fresh_address = true}));
 }
 
-void BucketRig::add_copiers() {
-  for (const Node* node : cluster.nodes(Role::kStorage)) add_copier(cluster, node->member.name);
+void BucketRig::add_copiers(SimCluster& source) {
+  for (const Node* node : source.nodes(Role::kStorage)) add_copier(source, node->member.name);
+}
+
+void BucketRig::clone_folders(SimCluster& clone) {
+  for (const Node& node : clone.nodes()) node.crash();
+  for (const Role role : {Role::kSequencer, Role::kStorage}) {
+    for (Host* host : cluster.hosts(role))
+      clone.host_at(host->address()).disk().restore(host->disk().backup());
+  }
+  clone.run_for(10ms);
 }
 
 bool BucketRig::catch_up(SimCluster& source) {

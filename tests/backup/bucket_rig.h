@@ -16,7 +16,13 @@ class BucketRig : public Rig {
   Host& add_copier(SimCluster& source, const std::string& node = "");
   Host& add_copier() { return add_copier(cluster); }
   // One for each storage node.
-  void add_copiers();
+  void add_copiers(SimCluster& source);
+  void add_copiers() { add_copiers(cluster); }
+  // The new cluster gets the folders that the first has now. It is down.
+  void clone_folders(SimCluster& clone);
+  Status take_over(SimCluster& site) {
+    return backup::take_over(bucket, site.world().cluster(), site.state());
+  }
   // Runs until the bucket has a whole point with all that is ordered now.
   bool catch_up(SimCluster& source);
   bool catch_up() { return catch_up(cluster); }

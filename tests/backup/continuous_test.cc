@@ -125,6 +125,7 @@ TEST_F(Continuous, SweepsOnlyOnceInItsInterval) {
   continuous.sweep_interval = 25s;
   const Host& copier = add_copier();
   for (const char* person : {"ann", "bob"}) note(person);
+  ASSERT_TRUE(catch_up());
   for (const char* person : {"ann", "bob"}) {
     erase(person);
     cluster.run_for(1s);
@@ -512,6 +513,7 @@ class ContinuousAfterARestore : public Continuous {
     CHECK(download({.time_ms = chosen}).ok());
     CHECK(restore(target).ok());
     CHECK(target.settle());
+    CHECK(take_over(target).ok());
   }
   ~ContinuousAfterARestore() override {
     for (Host* copier : copiers) copier->crash();
@@ -557,7 +559,7 @@ TEST_F(ContinuousAfterARestore, OldClusterStopsAndItsLifeExpires) {
   add_copier(target);
   ASSERT_TRUE(catch_up(target));
   cluster.run_for(2s);
-  EXPECT_THAT(report_of(*copiers[0]).problem, HasSubstr("has taken its place over"));
+  EXPECT_THAT(report_of(*copiers[0]).problem, HasSubstr("belongs to another copy"));
   EXPECT_THAT(bucket.keys_with("life-1/"), testing::Not(IsEmpty()));
   target.run_for(2s);
   cluster.run_for(2s);
@@ -574,20 +576,16 @@ class ContinuousAfterFoldersArePutBack : public Continuous {
     append("orders", 3);
     CHECK(catch_up());
     for (const Node& node : cluster.nodes()) node.crash();
-    for (const Node& node : back.nodes()) node.crash();
-    for (const Role role : {Role::kSequencer, Role::kStorage}) {
-      for (Host* host : cluster.hosts(role))
-        back.host_at(host->address()).disk().restore(host->disk().backup());
-    }
+    clone_folders(back);
     cluster.power_cycle_all();
   }
   ~ContinuousAfterFoldersArePutBack() override { copiers.back()->crash(); }
 
   void back_up_the_second_history() {
-    back.run_for(10ms);
     for (const Node& node : back.nodes()) node.boot();
     for (int id = 0; id < 100; ++id)
       ASSERT_TRUE(back.engine(0).insist(append_of("orders", text("other", id))).ok());
+    ASSERT_TRUE(take_over(back));
     add_copier(back);
     back.run_for(3s);
     EXPECT_EQ(restored("orders").records.back().id, "other99");
@@ -608,7 +606,6 @@ TEST_F(ContinuousAfterFoldersArePutBack, FillsNoLostPointWithOtherRecords) {
   append("orders", 3);
   cluster.run_for(1s);
   back_up_the_second_history();
-  ASSERT_EQ(lives(), 1);
   EXPECT_EQ(find({.upto = SeqNum(6)})->name().tail, SeqNum(3));
 }
 

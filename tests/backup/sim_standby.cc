@@ -122,7 +122,7 @@ Result<backup::Goal> SimStandby::promote(bool is_forced) {
   Status asked;
   if (!run_both_until([&] { return (asked = handover(is_forced).ask()).ok(); })) return asked.failure();
   Result<std::optional<backup::Goal>> goal = Failure();
-  if (!run_both_until([&] { return (goal = handover(is_forced).decide(7)) && *goal; }))
+  if (!run_both_until([&] { return (goal = handover(is_forced).decide(ticket)) && *goal; }))
     return goal ? Failure{"no final point has come"} : goal.failure();
   if (Status started = start_cluster(); !started) return started.failure();
   return std::move(**goal);
@@ -139,7 +139,8 @@ Status SimStandby::start_cluster() {
     }
   }
   const backup::Goal& goal = *machines.front().report.promotion;
-  const Result<State> promoted = site_.promoted(goal.point.state, goal.step.restore);
+  if (backup::Ticket::of(site_, *goal.decision) != ticket) return Failure{"another standby has the ticket"};
+  const Result<State> promoted = site_.promoted(goal.point.state, goal.decision->restore);
   if (!promoted) return promoted.failure();
   const State& state = *promoted;
   rig_.bucket.heal();

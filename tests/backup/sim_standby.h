@@ -30,9 +30,10 @@ class SimStandby {
   // Its command runs again.
   void restart(Machine& machine, Ending ending);
 
-  backup::Handover handover(bool is_forced) {
-    return {rig_.bucket, site_, *machines.front().position, is_forced};
-  }
+  using Mode = backup::Handover::Mode;
+  backup::Handover handover(Mode mode) { return {rig_.bucket, site_, *machines.front().position, mode}; }
+  backup::Handover handover(bool is_forced) { return handover(is_forced ? Mode::kForced : Mode::kPlanned); }
+  Result<backup::Goal> goal_of_an_empty_host() { return find_goal(rig_.bucket, site_, std::nullopt); }
   // As `metalog promote`, and then the cluster starts.
   Result<backup::Goal> promote(bool is_forced);
   // After the decision.
@@ -43,6 +44,8 @@ class SimStandby {
   double stored_bytes() const;
 
   SimCluster cluster;  // Down until the promotion.
+  const backup::Ticket ticket =
+      backup::Ticket::draw(cluster.sequencer(0).member.name, cluster.options().seed);
   std::deque<Machine> machines;
   std::vector<std::string> flaws;  // For which a machine has copied the backup anew.
 

@@ -1,5 +1,6 @@
 // A standby and its promotion. The random runs are in continuous_test.cc.
 #include "backup/sim_standby.h"
+#include "common/wire/watermark.h"
 
 namespace metalog::sim {
 namespace {
@@ -92,7 +93,7 @@ TEST_F(Standby, CancelledHandoverLetsTheOldSiteGoOn) {
   append("orders", 3);
   // The bucket's newest point is still that of the first stop.
   ASSERT_TRUE(standby.handover(false).ask());
-  EXPECT_FALSE(*standby.handover(false).decide(7));
+  EXPECT_FALSE(*standby.handover(false).decide(standby.ticket));
   for (Host* copier : copiers) copier->resume();
   EXPECT_EQ(expect_exact_promotion(false).point.state.tail(), SeqNum(8));
   EXPECT_FALSE(backup::cancel_handover(bucket));
@@ -116,7 +117,8 @@ TEST_F(Standby, OnlyOneOfTwoIsPromoted) {
   ASSERT_TRUE(rival.catch_up());
   ASSERT_TRUE(rival.handover(false).ask());
   expect_exact_promotion(false);
-  EXPECT_THAT(rival.handover(true).decide(7).failure().message, HasSubstr("another configuration"));
+  EXPECT_THAT(rival.handover(true).decide(rival.ticket).failure().message,
+              HasSubstr("another configuration"));
   rival.run_for(1s);
   EXPECT_EQ(rival.machines.front().report.promotion, nullptr);
 }
@@ -193,9 +195,9 @@ TEST_F(Standby, HostThatWasDownJoinsAtThePromotionsPoint) {
   // The last objects land after the decision.
   auto later = std::exchange(bucket.objects, earlier);
   ASSERT_TRUE(standby.handover(true).ask());
-  const backup::Goal goal = **standby.handover(true).decide(7);
+  const backup::Goal goal = **standby.handover(true).decide(standby.ticket);
   bucket.objects.merge(later);
-  ASSERT_GT(find()->name().index, goal.point.name.index);
+  ASSERT_GT(find({.time_ms = now_ms()})->name().index, goal.point.name.index);
   standby.restart(late, Ending::kPowerLoss);
   ASSERT_TRUE(standby.start_cluster());
   standby.expect_exact_log(goal);
@@ -227,6 +229,51 @@ TEST_F(Standby, CopiesAnewAfterItsDiskIsDamaged) {
   append("orders", 3);
   ASSERT_TRUE(standby.catch_up());
   expect_exact_promotion(false);
+}
+
+// What a client that connects now is told.
+struct Greeting {
+  explicit Greeting(SimCluster& site) {
+    Host& socket =
+        site.world().add_host("client", make_address(Role::kClient, 99), {}, {.fresh_address = true});
+    socket.on_receive = [this](Address /*from*/, const Message& message) {
+      if (const auto told = message.as<wire::Incarnation>()) incarnation = told->incarnation;
+      if (const auto told = message.as<wire::LastRestore>()) restored_at = told->backups_tail;
+    };
+    socket.send(site.engine(0).host().address(), wire::Resume{.wishes = wire::LastRestore::kWish});
+  }
+
+  std::optional<IncarnationId> incarnation;
+  std::optional<SeqNum> restored_at;
+};
+
+TEST_F(Standby, ClientsHearOfNoRestoreAfterAHandoverWithNoLoss) {
+  expect_exact_promotion(false);
+  const Greeting greeting(standby.cluster);
+  standby.cluster.run_for(100ms);
+  EXPECT_EQ(greeting.incarnation, standby.cluster.state().incarnations().current());
+  EXPECT_EQ(greeting.restored_at, std::nullopt);
+  EXPECT_TRUE(pauses_every_function(static_cast<uint64_t>(backup::last_restore_of(standby.cluster.state()))));
+}
+
+TEST_F(Standby, ClientsHearOfAForcedPromotion) {
+  expect_exact_promotion(true);
+  const Greeting greeting(standby.cluster);
+  standby.cluster.run_for(100ms);
+  EXPECT_EQ(greeting.restored_at, SeqNum(5));
+}
+
+TEST_F(Standby, StoppedSiteNamesNoIncarnationUntilItGoesOn) {
+  ASSERT_TRUE(standby.handover(false).ask());
+  ASSERT_TRUE(await_stop());
+  cluster.power_cycle_all();
+  cluster.run_for(2s);
+  const Greeting greeting(cluster);
+  cluster.run_for(100ms);
+  EXPECT_EQ(greeting.incarnation, std::nullopt);
+  ASSERT_TRUE(backup::cancel_handover(bucket));
+  cluster.run_for(1s);
+  EXPECT_EQ(greeting.incarnation, cluster.state().incarnations().current());
 }
 
 class StandbyOfManyStreams : public Standby {
@@ -302,6 +349,15 @@ class StandbyWithExpiry : public Standby {
  protected:
   StandbyWithExpiry() : Standby({.shards = 4, .retention = {.age = 6400ms}, .has_backup = true}) {}
 };
+
+TEST_F(StandbyWithExpiry, StopForAHandoverAgesNoRecord) {
+  ASSERT_TRUE(standby.handover(false).ask());
+  ASSERT_TRUE(await_stop());
+  cluster.run_for(10s);
+  ASSERT_TRUE(backup::cancel_handover(bucket));
+  cluster.run_for(1s);
+  EXPECT_THAT(client().read("orders").records, SizeIs(5));
+}
 
 TEST_F(StandbyWithExpiry, CopiesAnewOnceTheLogThatItLacksHasExpired) {
   continuous.keep = 500ms;

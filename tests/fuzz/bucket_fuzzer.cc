@@ -73,7 +73,7 @@ std::map<std::string, std::string> changed_objects(const std::function<std::stri
 
 // Whether it gave a whole point.
 bool read_all(sim::SimBucket& bucket) {
-  (void)newest_step(bucket, {});
+  (void)read_steps(bucket, {});
   const Result<Restorable> point = Restorable::find(bucket, {});
   if (!point) return false;
   (void)point->strands_erasures();

@@ -42,7 +42,7 @@ class ContinuousCase(OperatorCase):
         self.do("down")
         for folder in list(self.cluster.dir.glob("**/loop-*")):
             shutil.rmtree(folder)
-        said = self.do("restore", *arguments)
+        said = self.do("restore", *arguments, "--take-over")
         self.assertEqual(list(self.cluster.dir.glob("**/metalog-download")), [])
         self.do("up")
         return said

@@ -332,7 +332,9 @@ def restore_points(c, seed, shared, first, rng, note, site):
 
 
 def is_rightly_refused(c, upto, done):
-    """Only a point that followed a restored backup in that backup's own life may be refused for erasures."""
+    """Only a point that followed a restored backup in that backup's own life may be refused."""
+    if "has been abandoned comes closer" in done.stderr:
+        return any(tail < upto for tail, _ in c.restored)
     life = re.search(r"This is point (\d+)", done.stdout)
     return "Tags were erased after" in done.stderr and any(
         tail <= upto and (not life or int(life[1]) <= its_life) for tail, its_life in c.restored
@@ -353,6 +355,7 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None
     names = [node.name for node in c.of("storage", "sequencer")]
     began = time.monotonic()
     words = [faulty_cluster.BIN, "restore", *source, "--config", c.config, *(f"--name={it}" for it in names)]
+    words += ["--take-over"] * (on_new_hosts and "backup" in c.tables)
     done = site.force() if site else subprocess.run(words, capture_output=True, text=True)
     if "--upto" in source and is_rightly_refused(c, int(source[-1]), done):
         first.write(op="met", promise="P17 (refused)", t1=0)

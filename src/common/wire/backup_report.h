@@ -30,7 +30,10 @@ struct BackupReport {
   std::string problem;
 };
 
-// From any copier to the leading sequencer, until the metalog has it. See entry::Handover.
+// After a start of all the sequencers, the leader waits so long for a copier's first look at the bucket.
+inline constexpr Duration kLongestFirstLook = 10s;
+
+// From any copier that has looked to the leading sequencer, again and again. See entry::Handover.
 struct HandoverNews {
   static constexpr uint8_t kType = 179;
   IncarnationId incarnation{};

@@ -39,6 +39,8 @@ class OldMetalogs {
   void raise_fence(uint64_t fence) { last_fence_ = std::max(last_fence_, fence); }
 
   uint64_t last_fence() const { return last_fence_; }
+  // Of every metalog that was read.
+  const std::vector<std::pair<MetaIndex, Incarnations>>& ends() const { return ends_; }
 
   // For the new folders of the restore that begins this State.
   wire::Carried carried_to(const State& restored) const;
@@ -89,7 +91,7 @@ class OldMetalogs {
   bool has_read_an_anchor_ = false;
   bool has_complete_storage_ = false;
   bool has_read_fences_ = false;
-  std::vector<std::pair<MetaIndex, Incarnations>> ends_;  // Of every metalog that was read.
+  std::vector<std::pair<MetaIndex, Incarnations>> ends_;
   std::map<TagKey, Erasure> erasures_;
   std::string reading_;
   std::vector<Stranded> stranded_;

@@ -34,13 +34,21 @@ Status write_durably(const std::string& path, Bytes bytes) {
   return fdatasync(file.get()) == 0 ? Status() : system_failure("can't sync " + path);
 }
 
+// A client of NFS believes for up to a minute that a name is still missing, unless it opens the folder anew.
+Fd open_afresh(const fs::path& path) {
+  Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file || errno != ENOENT || !path.has_parent_path()) return file;
+  std::ignore = open_afresh(path.parent_path());
+  return Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
 class FolderBucket final : public backup::Bucket {
  public:
   explicit FolderBucket(std::string root) : root_(std::move(root)) {}
 
   Result<Stored> get(const std::string& key, uint64_t first_bytes) override {
     const std::string path = root_ / key;
-    const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const Fd file = open_afresh(path);
     struct stat found {};
     if (!file || fstat(file.get(), &found) != 0) return system_failure("can't read " + path);
     std::string bytes(std::min<uint64_t>(found.st_size, first_bytes == kWhole ? UINT64_MAX : first_bytes),

@@ -4,8 +4,9 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "server/backup/continuous/layout.h"
+#include "server/backup/continuous/place.h"
 #include "server/node/backup_thread.h"
+#include "server/ordering/feed.h"
 #include "server/runtime/socket.h"
 
 namespace metalog {
@@ -26,6 +27,29 @@ Status refuse_if_there(const std::string& folder, const char* name, const char* 
   if (access(text(folder, '/', name).c_str(), F_OK) != 0) return {};
   return Failure{text(folder, " holds a ", kind, " backup, and is left as it is: back up into another")};
 }
+
+// Gives the newest State, once a barrier has shown that it is.
+class StateReader final : public Actor, private Feed::Listener {
+ public:
+  StateReader(Env& env, std::vector<Member> seeds, std::function<void(const State&)> done)
+      : feed_(env, {std::move(seeds)}, *this), done_(std::move(done)) {}
+
+  void receive(Address from, const Message& message) override { feed_.receive(from, message); }
+  void lost(Address peer) override { feed_.lost(peer); }
+  void describe(Health& /*health*/) const override {}
+  Time poll() override {
+    if (done_ && feed_.passed_barrier() >= barrier_) std::exchange(done_, nullptr)(feed_.state());
+    return feed_.poll();
+  }
+
+ private:
+  void on_entry(const Change& /*change*/) override {}
+  void on_snapshot() override {}
+
+  Feed feed_;
+  std::function<void(const State&)> done_;
+  const BarrierTicket barrier_ = feed_.request_barrier();
+};
 
 }  // namespace
 
@@ -73,6 +97,25 @@ Status follow(const ClusterAccess& source, const BucketPlace& place, ContinuousO
     return make_continuous_backup(env, own);
   };
   return visitor.run(make, disk_for_bucket_jobs());
+}
+
+Status take_over(const ClusterAccess& source, const BucketPlace& place) {
+  const auto bucket = open_bucket(place);
+  if (!bucket) return bucket.failure();
+  const auto lives = backup::read_lives(**bucket);
+  if (!lives) return lives.failure();
+  if (lives->empty()) return Failure{"it holds no continuous backup"};
+  Visitor visitor("backup");
+  if (Status connected = visitor.connect(source); !connected) return connected;
+  std::optional<std::pair<ClusterId, State>> newest;
+  const auto make = [&](Env& env, const Visitor::End& end) {
+    return std::make_unique<StateReader>(env, visitor.members(), [&newest, &env, end](const State& state) {
+      newest.emplace(env.cluster, state);
+      end({});
+    });
+  };
+  if (Status ended = visitor.run(make, disk_for_bucket_jobs()); !ended) return ended;
+  return newest ? backup::take_over(**bucket, newest->first, newest->second) : Failure{"it was interrupted"};
 }
 
 }  // namespace metalog

@@ -13,4 +13,7 @@ Result<BackupSummary> back_up(const ClusterAccess& source, const std::string& fo
 // bucket and the seeds, and `on_report` runs on another thread.
 Status follow(const ClusterAccess& source, const BucketPlace& place, ContinuousOptions options);
 
+// Makes the running cluster the owner of a continuous backup's place.
+Status take_over(const ClusterAccess& source, const BucketPlace& place);
+
 }  // namespace metalog

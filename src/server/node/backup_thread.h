@@ -12,10 +12,12 @@ std::unique_ptr<RealDisk> disk_for_bucket_jobs();
 
 class BackupThread {
  public:
-  // `tls` may be null. It doesn't reach the bucket yet.
+  using Halt = std::function<void(const std::string& why)>;
+
+  // `tls` may be null. It doesn't reach the bucket yet. `halt_node` runs on its thread.
   static Result<std::unique_ptr<BackupThread>> start(const Config& config, const NodeConfig& node,
-                                                     const TlsContext* tls);
-  BackupThread(const Config& config, const NodeConfig& node, const TlsContext* tls,
+                                                     const TlsContext* tls, Halt halt_node);
+  BackupThread(const Config& config, const NodeConfig& node, const TlsContext* tls, Halt halt_node,
                std::unique_ptr<backup::Bucket> bucket);
   ~BackupThread();
 

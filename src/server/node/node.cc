@@ -240,7 +240,9 @@ class Node {
 
   Status back_up() {
     if (node_.role != Role::kStorage || config_.backup.place.url.empty()) return {};
-    auto thread = BackupThread::start(config_, node_, security_ ? &security_->tls : nullptr);
+    auto thread = BackupThread::start(
+        config_, node_, security_ ? &security_->tls : nullptr,
+        [this](const std::string& why) { ended_loops_.post(Failure{"the cluster must not go on: " + why}); });
     if (!thread) return thread.failure();
     backup_ = std::move(*thread);
     return {};

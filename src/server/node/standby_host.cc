@@ -28,8 +28,11 @@ void say(Severity severity, const std::string& line) { log_line(severity, "stand
 
 class StandbyHost {
  public:
-  StandbyHost(const Config& config, std::vector<NodeConfig> nodes, backup::Bucket& bucket)
-      : config_(config), nodes_(std::move(nodes)), bucket_(bucket) {}
+  StandbyHost(const Config& config, std::vector<NodeConfig> nodes, backup::Bucket& bucket, bool has_namesake)
+      : config_(config),
+        nodes_(std::move(nodes)),
+        bucket_(bucket),
+        site_(config.cluster, config.sequencer_options(), has_namesake) {}
 
   Result<Goal> run() {
     if (Status taken = take_folders(); !taken) return taken.failure();
@@ -49,7 +52,8 @@ class StandbyHost {
       }
       // That is most likely a mistake in the command.
       const int error = built.failure().error_number;
-      if (is_first && !mark_.position && error != EAGAIN && error != EBUSY) return built.failure();
+      if (error == EALREADY || (is_first && !mark_.position && error != EAGAIN && error != EBUSY))
+        return built.failure();
       note_problem("it can't copy the backup: " + built.failure().message);
       std::this_thread::sleep_for(doubled(kRetryPause, failures++, kMaxDoublings));
     }
@@ -219,7 +223,9 @@ class StandbyHost {
   // Only the sequencers' folders are still to be written. They carry the erasures and fences that follow the
   // point.
   Status finish(const Goal& goal) {
-    const Result<State> promoted = site_.promoted(goal.point.state, goal.step.restore);
+    if (Status own = check_ticket(config_, nodes_, backup::Ticket::of(site_, *goal.decision)); !own)
+      return own;
+    const Result<State> promoted = site_.promoted(goal.point.state, goal.decision->restore);
     if (!promoted) return promoted.failure();
     const State& state = *promoted;
     Result<backup::Restorable> point = backup::with_later_history(bucket_, goal.point, false);
@@ -247,15 +253,16 @@ class StandbyHost {
   const Config& config_;
   std::vector<NodeConfig> nodes_;
   backup::Bucket& bucket_;
-  const backup::Site site_{config_.cluster, config_.sequencer_options()};
+  const backup::Site site_;
   std::vector<Fd> locks_;
   StandbyMark mark_;
 };
 
 }  // namespace
 
-Result<Goal> run_standby(const Config& config, std::vector<NodeConfig> nodes, backup::Bucket& bucket) {
-  return StandbyHost(config, std::move(nodes), bucket).run();
+Result<Goal> run_standby(const Config& config, std::vector<NodeConfig> nodes, backup::Bucket& bucket,
+                         bool has_namesake) {
+  return StandbyHost(config, std::move(nodes), bucket, has_namesake).run();
 }
 
 }  // namespace metalog

@@ -8,6 +8,7 @@ namespace metalog {
 
 // The nodes are among the configuration's that keep data. It returns once they can start as a restored
 // cluster's, with the point that they have. It may be killed at any moment, and run again.
-Result<backup::Goal> run_standby(const Config& config, std::vector<NodeConfig> nodes, backup::Bucket& bucket);
+Result<backup::Goal> run_standby(const Config& config, std::vector<NodeConfig> nodes, backup::Bucket& bucket,
+                                 bool has_namesake);
 
 }  // namespace metalog

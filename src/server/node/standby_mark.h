@@ -1,7 +1,8 @@
 // The file that says how far a standby's node has got. While it is there, the node doesn't start.
 #pragma once
 
-#include "server/backup/standby/site.h"
+#include "server/backup/standby/handover.h"
+#include "server/node/config.h"
 
 namespace metalog {
 
@@ -16,5 +17,9 @@ struct StandbyMark {
 Status save_standby_mark(const std::string& dir, const StandbyMark& mark);
 // ENOENT if the node is no standby's. A damaged one is empty.
 Result<StandbyMark> read_standby_mark(const std::string& dir);
+
+Status save_ticket(const Config& config, const backup::Ticket& ticket);
+// Fails if the ticket's sequencer is among the nodes, and a promotion has left no such ticket there.
+Status check_ticket(const Config& config, const std::vector<NodeConfig>& nodes, const backup::Ticket& ticket);
 
 }  // namespace metalog

@@ -6,6 +6,7 @@
 #include "server/sequencer/admin/declarations.h"
 #include "server/sequencer/health/outage.h"
 #include "server/sequencer/health/seekers.h"
+#include "server/sequencer/lifetime/first_look.h"
 #include "server/sequencer/lifetime/trimmer.h"
 #include "server/sequencer/placement/readings.h"
 #include "server/sequencer/placement/refiller.h"
@@ -32,6 +33,7 @@ class Leader {
   };
 
   void on_report(const wire::Report& report, Address relay);
+  void on_news(const wire::HandoverNews& news);
   Time cut();
   void review();
   void do_chores();
@@ -71,6 +73,7 @@ class Leader {
   WindowKeeper window_keeper_;
   QuotaKeeper quota_keeper_{env_, raft_, progress_};
   Admin admin_;
+  FirstLook first_look_{env_, raft_.tip(), options_.has_backup};
 
   wire::Report report_;  // These two are kept for their memory.
   Entry cut_ = entry::Cut{};

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "server/backup/continuous/continuous.h"
-#include "server/backup/continuous/layout.h"
+#include "server/backup/continuous/steps.h"
 #include "server/ordering/feed.h"
 
 namespace metalog::backup {
@@ -33,15 +33,11 @@ struct Context {
   Bucket& bucket;
   Feed& feed;
   Shared& shared;
+  const Steps& steps;  // As they were a moment ago.
   const Life life;
   uint64_t listed_erasures = 0;  // The life's pages have so many.
   bool wants_point = true;       // Even if the log is unchanged.
   std::string loss;              // If it isn't empty, this life can't go on, and that is why.
 };
-
-// Whether the State, which is at least as new, is of that entry's history.
-inline bool continues(const State& state, const wire::SeenEntry& entry) {
-  return entry.index <= state.index() && state.incarnations().reaches(entry.incarnation, entry.index);
-}
 
 }  // namespace metalog::backup

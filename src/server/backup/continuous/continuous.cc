@@ -26,11 +26,13 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
 
   Time poll() override {
     handover_.poll();
-    if (copier_ && (copier_->is_outdated() || !handover_.may_copy())) leave_life();
-    if (!copier_ && handover_.may_copy()) join_life();
+    if (handover_.must_halt() && options_.halt_node) options_.halt_node(handover_.problem());
+    if (copier_ && (copier_->is_outdated() || !handover_.may_copy() || chooser_.is_refused())) leave_life();
+    is_choosing_ |= !copier_ || !handover_.steps().is_owned_by(feed_.state().incarnations().current());
+    if (is_choosing_ && handover_.may_copy()) join_life();
     if (env_.now >= tick_at_) tick();
     shared_.look_at_link();
-    const Time next = copier_ ? copier_->poll() : kNever;
+    const Time next = is_choosing_ ? kNever : copier_->poll();
     // A caller of `erase` may be waiting for that.
     if (env_.now >= report_at_ || (copier_ && copier_->context().listed_erasures != reported_erasures_))
       report();
@@ -50,10 +52,13 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
   }
 
   void join_life() {
-    const std::optional<LifeChooser::Choice> choice = chooser_.poll();
+    std::optional<LifeChooser::Choice> choice = chooser_.poll();
     if (!choice) return;
-    copier_.emplace(Context{env_, options_, periods_, *options_.bucket, feed_, shared_, choice->life,
-                            choice->listed_erasures});
+    is_choosing_ = false;
+    handover_.resume_from(std::move(choice->steps));
+    if (copier_ && copier_->context().life.id == choice->life.id) return;
+    copier_.emplace(Context{env_, options_, periods_, *options_.bucket, feed_, shared_, handover_.steps(),
+                            choice->life, choice->listed_erasures});
     tick_at_ = env_.now;
   }
 
@@ -62,7 +67,7 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
     if (shared_.failure) env_.log(Severity::kWarning, std::exchange(shared_.failure, std::nullopt)->message);
     if (shared_.erasures.weight() > kMaxUnlistedErasures)
       shared_.erasures.compact(feed_.state().erasures().compacted());
-    if (!copier_) return;
+    if (is_choosing_) return;
     copier_->tick();
     if (env_.now < measured_at_ + 1s) return;
     const State& state = feed_.state();
@@ -74,7 +79,8 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
   void report() {
     report_at_ = env_.now + options_.interval / 2;
     wire::BackupReport report{feed_.state().incarnations().current(), options_.node};
-    copier_ ? copier_->describe(report) : void(report.problem = chooser_.problem());
+    if (is_choosing_) report.problem = chooser_.problem();
+    if (copier_) copier_->describe(report);
     if (report.problem.empty() || !handover_.may_copy()) report.problem = handover_.problem();
     reported_erasures_ = report.listed_erasures;
     if (report.problem.empty() != problem_.empty() ||
@@ -97,6 +103,7 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
   LifeChooser chooser_{env_, options_, feed_, shared_};
   HandoverWatch handover_{env_, options_, feed_};
   std::optional<Copier> copier_;
+  bool is_choosing_ = true;  // A copier rests meanwhile, since the place may no longer be this site's.
   Time tick_at_{};
   Time measured_at_{};
   SeqNum measured_tail_;

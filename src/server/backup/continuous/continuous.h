@@ -23,6 +23,8 @@ struct ContinuousOptions {
   uint64_t most_small_objects = 100'000;  // If a restore would read more of a stream, they are merged.
   // Runs on the loop, about twice in an interval.
   std::function<void(const wire::BackupReport&)> on_report;
+  // Runs on the loop if a standby has been promoted, and the metalog is too old to stop its log.
+  std::function<void(const std::string& why)> halt_node;
 };
 
 std::unique_ptr<Actor> make_continuous_backup(Env& env, const ContinuousOptions& options);

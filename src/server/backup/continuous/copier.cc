@@ -25,13 +25,15 @@ Result<Listed> add_page(Bucket& bucket, const Life& life, const ErasurePage& pag
   return Listed{other->last(), other->incarnations.current() == page.incarnations.current()};
 }
 
-// A promoted standby reads the pages after its decision. So a page counts only if that is still to come.
-Result<Listed> add_page_for_standby(Bucket& bucket, const Life& life, const ErasurePage& page) {
+// The next owner reads the pages after its claim. So a page counts only if that is still to come.
+Result<Listed> add_page_as_owner(Bucket& bucket, const Life& life, const Steps& known,
+                                 const ErasurePage& page) {
   Result<Listed> listed = add_page(bucket, life, page);
   if (!listed) return listed;
-  const Result<HandoverStep> step = newest_step(bucket, life.restore);
-  if (!step) return step.failure();
-  return step->is_decided() ? Failure{"its standby has been promoted"} : listed;
+  const Result<Steps> steps = read_steps(bucket, known);
+  if (!steps) return steps.failure();
+  return steps->is_owned_by(page.incarnations.current()) ? listed
+                                                         : Failure{"the backup's place has changed hands"};
 }
 
 Result<bool> is_newest(Bucket& bucket, const Life& life) {
@@ -136,8 +138,8 @@ void Copier::list_erasures() {
   ErasurePage page{listed + 1, state.incarnations(), state.index()};
   const uint64_t last = std::min(followed.count(), listed + kMaxPageErasures);
   for (uint64_t number = page.first; number <= last; ++number) page.erasures.push_back(followed.at(number));
-  listing_.start([&bucket = context_.bucket, life = context_.life,
-                  page = std::move(page)] { return add_page_for_standby(bucket, life, page); },
+  listing_.start([&bucket = context_.bucket, life = context_.life, steps = context_.steps,
+                  page = std::move(page)] { return add_page_as_owner(bucket, life, steps, page); },
                  [this, wanted = followed.count()](const Listed& found) {
                    if (!found.is_own_history) return void(is_outdated_ = true);
                    context_.listed_erasures = found.last;

@@ -1,5 +1,5 @@
-// Tells the leader when a standby asks for a handover, so that the log stops. The two sites share nothing but
-// the bucket.
+// Follows the steps, and tells the leader when a standby asks for a handover, so that the log stops. The two
+// sites share nothing but the bucket.
 #pragma once
 
 #include "server/backup/continuous/context.h"
@@ -13,23 +13,32 @@ class HandoverWatch {
       : env_(env), options_(options), feed_(feed) {}
 
   // It has looked, and no standby has been promoted.
-  bool may_copy() const { return step_ && !is_promoted(); }
+  bool may_copy() const { return has_looked_ && !is_promoted(); }
+  // The metalog is too old to take the decision, so only a halt of the storage nodes stops the log.
+  bool must_halt() const { return is_promoted() && feed_.state().version() < kThirdClusterVersion; }
+  const Steps& steps() const { return steps_; }
   std::string problem() const;
+
+  // It goes on from these, which name this site as the owner. The bucket may have been emptied.
+  void resume_from(Steps steps);
   // Call it at least once a tick.
   void poll();
 
  private:
-  bool is_promoted() const {
-    return (step_ && step_->is_decided()) || feed_.state().handover().step == kLastStep;
-  }
+  bool is_promoted() const { return !steps_.decisions.empty() || feed_.state().handover().step == kLastStep; }
+  void look();
+  void tell();
 
   Env& env_;
   const ContinuousOptions& options_;
   const Feed& feed_;
-  Task task_{env_};
+  std::optional<Task> task_{env_};
+  bool has_looked_ = false;
+  const Time gives_up_at_ = env_.now + wire::kLongestFirstLook;
   Time look_at_{};
-  Time tell_at_{};
-  std::optional<HandoverStep> step_;
+  Time told_at_{};
+  std::pair<Address, IncarnationId> told_;
+  Steps steps_;
 };
 
 }  // namespace metalog::backup

@@ -230,14 +230,10 @@ Status create_step(Bucket& bucket, IncarnationId of_restore, const HandoverStep&
   return create(bucket, step_key(of_restore, step.number), wrapped(0, step));
 }
 
-Result<HandoverStep> newest_step(Bucket& bucket, IncarnationId of_restore, HandoverStep known) {
-  for (;;) {
-    const std::string key = step_key(of_restore, known.number + 1);
-    const Result<HandoverStep> next = read_wrapped<HandoverStep>(bucket, 0, key);
-    if (!next) return next.failure().error_number == ENOENT ? known : next;
-    if (next->number != known.number + 1 || next->kind > HandoverStep::Kind::kDecided) return damage(key);
-    known = *next;
-  }
+Result<HandoverStep> read_step(Bucket& bucket, IncarnationId of_restore, uint64_t number) {
+  const std::string key = step_key(of_restore, number);
+  Result<HandoverStep> step = read_wrapped<HandoverStep>(bucket, 0, key);
+  return step && (step->number != number || step->kind > HandoverStep::Kind::kDecided) ? damage(key) : step;
 }
 
 bool Head::has_bases() const { return std::ranges::count(shards, 0U, &ShardHead::base_object) == 0; }

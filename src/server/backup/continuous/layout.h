@@ -18,6 +18,11 @@ inline IncarnationId last_restore_of(const State& state) {
   return state.incarnations().last_restore().value_or(IncarnationId{});
 }
 
+// Whether the State, which is at least as new, is of that entry's history.
+inline bool continues(const State& state, const wire::SeenEntry& entry) {
+  return entry.index <= state.index() && state.incarnations().reaches(entry.incarnation, entry.index);
+}
+
 // One unbroken backup, which begins with a full copy. A restore of the cluster begins the next, and so does a
 // loss in the bucket.
 struct Life {
@@ -87,8 +92,9 @@ Result<std::vector<PointName>> list_points(Bucket& bucket, const Life& life, uin
 // With one request, so only the last minute's or so.
 Result<std::vector<PointName>> list_newest_points(Bucket& bucket, const Life& life);
 
-// A handover to a standby goes in steps. Each is created once, after the one before, so commands that race
-// agree. Each restore of the cluster has its own row of them.
+// A handover to a standby goes in steps, and so does every change of the place's owner. Each is created once,
+// after the one before, so those who race agree. Each restore of the cluster has its own row of them. See
+// Steps.
 struct HandoverStep {
   enum class Kind : uint8_t { kCancelled, kAsked, kDecided };
 
@@ -98,7 +104,8 @@ struct HandoverStep {
   uint64_t number = 0;  // Zero before the first.
   Kind kind = Kind::kCancelled;
   uint64_t origin = 0;
-  // The decision: the standby with this plan begins that restore, from that point of that life.
+  // The decision: the standby with this plan begins that restore, from that point of that life. Other
+  // steps may have a Claim here.
   uint64_t site = 0;
   IncarnationId restore{};
   uint64_t life = 0;
@@ -110,8 +117,7 @@ inline constexpr uint64_t kLastStep = UINT64_MAX;
 
 // Both are for the cluster with this last restore.
 Status create_step(Bucket& bucket, IncarnationId of_restore, const HandoverStep& step);
-// It looks only past the `known` one.
-Result<HandoverStep> newest_step(Bucket& bucket, IncarnationId of_restore, HandoverStep known = {});
+Result<HandoverStep> read_step(Bucket& bucket, IncarnationId of_restore, uint64_t number);
 
 // What a stream has of one shard, with all its objects so far.
 struct ShardHead {

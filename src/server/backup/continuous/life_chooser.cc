@@ -23,26 +23,39 @@ std::optional<LifeChooser::Choice> LifeChooser::poll() {
     return std::nullopt;
   }
   const Survey survey = *std::exchange(survey_, std::nullopt);
-  refusal_ = refusal_of(survey.lives);
-  if (!refusal_.empty()) {
+  const Place& place = survey.place;
+  const State& state = feed_.state();
+  refusal_ = refusal_of(place);
+  if (is_refused()) {
     survey_at_ = env_.now + Periods(options_).recheck;
+    if (place.is_of(env_.cluster, state.origin()))
+      create(
+          [steps = place.steps, state](Bucket& bucket) { return object_if_displaced(bucket, steps, state); });
+    return std::nullopt;
+  }
+  if (!place.steps.is_owned_by(state.incarnations().current())) {
+    create([place, state](Bucket& bucket) { return claim(bucket, place, state, Claim::Kind::kTaken); });
     return std::nullopt;
   }
   const std::string flaw = flaw_of(survey);
-  if (flaw.empty()) return Choice{survey.lives.back(), survey.listed_erasures};
-  env_.log(survey.lives.empty() ? Severity::kInfo : Severity::kWarning,
+  if (flaw.empty()) return Choice{place.lives.back(), survey.listed_erasures, place.steps};
+  env_.log(place.lives.empty() ? Severity::kInfo : Severity::kWarning,
            flaw + ", so the backup begins with a full copy");
   begin_life(survey);
   return std::nullopt;
 }
 
-Result<LifeChooser::Survey> LifeChooser::survey(Bucket& bucket, std::optional<uint64_t> probe_id) {
-  auto lives = read_lives(bucket);
-  if (!lives) return lives.failure();
+Result<LifeChooser::Survey> LifeChooser::survey(Bucket& bucket, IncarnationId own_row,
+                                                std::optional<uint64_t> probe_id) {
+  Result<Place> place = read_place(bucket, {.steps = {.row = own_row}});
+  if (!place) return place.failure();
   if (Status sound = probe_id ? probe(bucket, *probe_id) : Status(); !sound) return sound.failure();
-  Survey found{std::move(*lives)};
-  if (found.lives.empty()) return found;
-  const Life& life = found.lives.back();
+  Survey found{std::move(*place)};
+  if (found.place.lives.empty()) return found;
+  const Life& life = found.place.lives.back();
+  const auto newest = life.is_damaged() ? std::optional<State>() : newest_state_of(bucket, life);
+  if (!newest) return newest.failure();
+  if (*newest) found.newest_point = (*newest)->newest();
   found.listed_erasures = life.erasures_before;
   const Result<uint64_t> first = newest_in(bucket, life.erasures_folder());
   if (!first) return first.failure();
@@ -59,43 +72,40 @@ Result<LifeChooser::Survey> LifeChooser::survey(Bucket& bucket, std::optional<ui
 void LifeChooser::start_survey() {
   // Other copiers may list more erasures meanwhile, and the metalog then drops them.
   compacted_before_survey_ = shared_.erasures.compacted();
-  task_.start(
-      [bucket = options_.bucket, id = has_probed_ ? std::nullopt : std::optional(env_.random.next())] {
-        return survey(*bucket, id);
-      },
-      [this](Survey found) {
-        has_probed_ = true;
-        survey_ = std::move(found);
-        // The State must know all that the bucket's writers knew.
-        barrier_ = feed_.request_barrier();
-      });
+  task_.start([bucket = options_.bucket, row = last_restore_of(feed_.state()),
+               id = has_probed_ ? std::nullopt
+                                : std::optional(env_.random.next())] { return survey(*bucket, row, id); },
+              [this](Survey found) {
+                has_probed_ = true;
+                survey_ = std::move(found);
+                // The State must know all that the bucket's writers knew.
+                barrier_ = feed_.request_barrier();
+              });
 }
 
-// Two clusters that took turns would each delete the other's backup.
-std::string LifeChooser::refusal_of(const std::vector<Life>& lives) const {
+std::string LifeChooser::refusal_of(const Place& place) const {
   const State& state = feed_.state();
-  bool has_own = false;
-  bool is_newest_own = true;
-  for (const Life& life : lives) {
-    if (life.is_damaged()) continue;
-    if (life.cluster != env_.cluster || life.origin != state.origin())
-      return "the backup's place holds that of another cluster, and is left as it is: choose another";
-    is_newest_own = life.restore == last_restore_of(state);
-    has_own |= is_newest_own;
-  }
-  if (!has_own || is_newest_own) return "";
-  return "a cluster that was restored from this backup has taken its place over: choose another";
+  if (!place.is_of(env_.cluster, state.origin()))
+    return "the backup's place holds that of another cluster, and is left as it is: choose another";
+  const std::string way_out = "If this is the real cluster, run `metalog backup PLACE --take-over` for it";
+  if (!place.steps.is_legible_to(state)) return text(kIllegible, ". ", way_out);
+  if (place.steps.is_owned_by(state.incarnations().current()) ||
+      place.is_continued_by(state.incarnations(), state.index()))
+    return "";
+  return "the backup's place belongs to another copy of this cluster, or to a history that this one lacks. " +
+         way_out + ". If it is a drill, take [backup] out of its file";
 }
 
 std::string LifeChooser::flaw_of(const Survey& survey) const {
   const State& state = feed_.state();
-  if (survey.lives.empty()) return "there is no backup yet";
-  const Life& life = survey.lives.back();
+  if (survey.place.lives.empty()) return "there is no backup yet";
+  const Life& life = survey.place.lives.back();
   if (life.is_damaged() || survey.has_damaged_page) return "the backup is damaged";
   if (life.id == lost_life_) return loss_;
-  if (life.restore != last_restore_of(state)) return "the cluster has been restored";
-  if (!continues(state, life.begun) || !continues(state, survey.listed_at.value_or(life.begun)))
-    return "the cluster has gone back behind its backup";
+  if (life.restore != last_restore_of(state) || !continues(state, life.begun) ||
+      !continues(state, survey.listed_at.value_or(life.begun)) ||
+      !continues(state, survey.newest_point.value_or(life.begun)))
+    return "the place has changed hands";
   if (survey.listed_erasures < compacted_before_survey_)
     return "the backup has missed erasures that are no longer listed";
   return "";
@@ -104,7 +114,8 @@ std::string LifeChooser::flaw_of(const Survey& survey) const {
 void LifeChooser::begin_life(const Survey& survey) {
   const State& state = feed_.state();
   const uint64_t compacted = shared_.erasures.compacted();
-  const Life life{.number = survey.lives.empty() ? 1 : survey.lives.back().number + 1,
+  const std::vector<Life>& lives = survey.place.lives;
+  const Life life{.number = lives.empty() ? 1 : lives.back().number + 1,
                   .id = env_.random.next() | 1,
                   .cluster = env_.cluster,
                   .origin = state.origin(),
@@ -112,10 +123,14 @@ void LifeChooser::begin_life(const Survey& survey) {
                   .restore = last_restore_of(state),
                   .streams = streams_for(state),
                   .erasures_before = compacted,
-                  .misses_erasures = !survey.lives.empty() && survey.listed_erasures < compacted};
+                  .misses_erasures = !lives.empty() && survey.listed_erasures < compacted};
+  create([life](Bucket& bucket) { return create_life(bucket, life); });
+}
+
+void LifeChooser::create(std::function<Status(Bucket&)> work) {
   task_.start(
-      [bucket = options_.bucket, life] {
-        const Status created = create_life(*bucket, life);
+      [bucket = options_.bucket, work = std::move(work)] {
+        const Status created = work(*bucket);
         return created || created.failure().error_number == EEXIST ? Status() : created;
       },
       [](std::monostate) {});

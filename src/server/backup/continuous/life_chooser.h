@@ -1,8 +1,9 @@
-// Finds the life that the cluster continues, or begins the next. Copiers that do so at once agree, since a
-// life's object is created only once.
+// Claims the place, and then finds the life that the cluster continues, or begins the next. Copiers that do
+// so at once agree, since a step and a life's object are created only once.
 #pragma once
 
 #include "server/backup/continuous/context.h"
+#include "server/backup/continuous/place.h"
 #include "server/backup/continuous/task.h"
 
 namespace metalog::backup {
@@ -12,12 +13,15 @@ class LifeChooser {
   struct Choice {
     Life life;
     uint64_t listed_erasures = 0;
+    Steps steps;
   };
 
   LifeChooser(Env& env, const ContinuousOptions& options, Feed& feed, const Shared& shared)
       : env_(env), options_(options), feed_(feed), shared_(shared) {}
 
   const std::string& problem() const { return task_.problem().empty() ? refusal_ : task_.problem(); }
+  // The place isn't this site's.
+  bool is_refused() const { return !refusal_.empty(); }
   // That life won't be chosen again.
   void give_up(const Life& life, const std::string& why);
   // After a choice, the next call begins another.
@@ -25,16 +29,19 @@ class LifeChooser {
 
  private:
   struct Survey {
-    std::vector<Life> lives;
-    // These are of the newest.
+    Place place;
+    // These are of the newest life.
+    std::optional<wire::SeenEntry> newest_point;
     uint64_t listed_erasures = 0;
     std::optional<wire::SeenEntry> listed_at;
     bool has_damaged_page = false;
   };
 
-  static Result<Survey> survey(Bucket& bucket, std::optional<uint64_t> probe_id);
+  static Result<Survey> survey(Bucket& bucket, IncarnationId own_row, std::optional<uint64_t> probe_id);
   void start_survey();
-  std::string refusal_of(const std::vector<Life>& lives) const;
+  std::string refusal_of(const Place& place) const;
+  // It surveys anew afterwards, also if another copier has created the object first.
+  void create(std::function<Status(Bucket&)> work);
   std::string flaw_of(const Survey& survey) const;
   void begin_life(const Survey& survey);
 

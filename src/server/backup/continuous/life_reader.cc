@@ -62,9 +62,10 @@ bool LifeReader::reaches(uint32_t stream, const Head& head, const State& state) 
   return true;
 }
 
-Result<bool> LifeReader::is_ahead_of_streams(const PointName& point) {
+Result<bool> LifeReader::is_too_new(const PointName& point, const Test& fits) {
   const Result<State> state = read_point(bucket_, life_, point);
   if (!state) return is_missing_or_damaged(state.failure()) ? Result<bool>(false) : state.failure();
+  if (fits && !fits(*state)) return true;
   for (uint32_t stream = 0; stream < life_.streams; ++stream) {
     const Result<const Head*> head = newest_head(stream);
     if (!head) return head.failure();
@@ -117,30 +118,17 @@ Result<std::optional<WholePoint>> LifeReader::if_whole(const PointName& point) {
 }
 
 // One stream may be hours behind, so the points that it hasn't reached are passed over by halving.
-Result<std::optional<WholePoint>> LifeReader::newest_whole(std::span<const PointName> points) {
+Result<std::optional<WholePoint>> LifeReader::newest_whole(std::span<const PointName> points,
+                                                           const Test& fits) {
   size_t first = 0;
   for (size_t end = points.size(), tried = 0; first < end; tried = first + (end - first) / 2) {
-    const Result<bool> is_ahead = is_ahead_of_streams(points[tried]);
+    const Result<bool> is_ahead = is_too_new(points[tried], fits);
     if (!is_ahead) return is_ahead.failure();
     *is_ahead ? first = tried + 1 : end = tried;
   }
   for (const PointName& point : points.subspan(first)) {
     auto whole = if_whole(point);
-    if (!whole || *whole) return whole;
-  }
-  return std::optional<WholePoint>();
-}
-
-Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::vector<Life>& lives) {
-  for (size_t at = lives.size(); at-- > 0;) {
-    const Life& life = lives[at];
-    if (life.is_damaged()) continue;
-    LifeReader reader(bucket, life);
-    for (const bool lists_all : {false, true}) {
-      const auto points = lists_all ? list_points(bucket, life) : list_newest_points(bucket, life);
-      if (!points) return points.failure();
-      if (auto whole = reader.newest_whole(*points); !whole || *whole) return whole;
-    }
+    if (!whole || (*whole && (!fits || fits((*whole)->state)))) return whole;
   }
   return std::optional<WholePoint>();
 }

@@ -16,6 +16,9 @@ struct WholePoint {
     uint64_t last_object = 0;
   };
 
+  // Its writer's clock may have been slow. That of the log is agreed on by a majority.
+  uint64_t time_ms() const { return std::max(name.time_ms, state.time_ms()); }
+
   Life life;
   PointName name;
   State state;
@@ -24,6 +27,8 @@ struct WholePoint {
 
 class LifeReader {
  public:
+  using Test = std::function<bool(const State&)>;
+
   LifeReader(Bucket& bucket, const Life& life) : bucket_(bucket), life_(life) {}
 
   // These are null if there is none, and pass over what is damaged.
@@ -31,23 +36,20 @@ class LifeReader {
   // The test must hold for the older heads, and then never again.
   Result<const Head*> last_head_where(uint32_t stream, const std::function<bool(const Head&)>& holds);
 
-  // The points are in order, newest first.
-  Result<std::optional<WholePoint>> newest_whole(std::span<const PointName> points);
+  // The points are in order, newest first. `fits` must hold for the older ones, and then never again.
+  Result<std::optional<WholePoint>> newest_whole(std::span<const PointName> points,
+                                                 const Test& fits = nullptr);
   Result<std::optional<WholePoint>> if_whole(const PointName& point);
 
  private:
   Result<const Head*> head_upto(uint32_t stream, uint64_t number);
   bool reaches(uint32_t stream, const Head& head, const State& state) const;
-  Result<bool> is_ahead_of_streams(const PointName& point);
+  Result<bool> is_too_new(const PointName& point, const Test& fits);
   Result<std::optional<WholePoint::Part>> part_of(uint32_t stream, const State& state);
 
   Bucket& bucket_;
   const Life life_;
   std::map<std::pair<uint32_t, uint64_t>, std::optional<Head>> heads_;  // The answers of `head_upto`.
 };
-
-// Of the newest life that has one. It takes only a few requests, however many points there are, unless a
-// stream is far behind.
-Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::vector<Life>& lives);
 
 }  // namespace metalog::backup

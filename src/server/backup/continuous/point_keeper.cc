@@ -60,17 +60,18 @@ Result<bool> remove_old_pages(Bucket& bucket, LifeReader& reader, const WholePoi
 }
 
 // The newest whole point that is older than `keep` stays, and stands for the time until the next.
-Result<Left> expire_some(Bucket& bucket, const Life& life, uint64_t expired_ms, bool may_have_older_lives) {
+Result<Left> expire_some(Bucket& bucket, const Life& life, const Steps& known, uint64_t expired_ms,
+                         bool may_have_older_lives) {
   const auto old = list_points(bucket, life, expired_ms);
   if (!old) return old.failure();
   LifeReader reader(bucket, life);
   const auto oldest = reader.newest_whole(*old);
   if (!oldest) return oldest.failure();
   if (!*oldest) return Left::kAll;
-  // A promotion that is asked for after this takes no older point.
-  const Result<HandoverStep> step = newest_step(bucket, life.restore);
-  if (!step) return step.failure();
-  if (step->stops_log()) return Left::kAll;
+  // A promotion that is asked for after this takes no older point, nor does another site's claim.
+  const Result<Steps> steps = read_steps(bucket, known);
+  if (!steps) return steps.failure();
+  if (steps->newest.stops_log || !steps->is_owned_by(known.claim->owner)) return Left::kAll;
   Result<bool> has_more = remove_some(bucket, life.points_folder(), (*oldest)->name.name());
   if (has_more && !*has_more && may_have_older_lives) has_more = remove_older_lives(bucket, life);
   if (has_more && !*has_more) has_more = remove_old_pages(bucket, reader, **oldest);
@@ -112,12 +113,13 @@ void PointKeeper::write() {
 }
 
 void PointKeeper::expire(uint64_t expired_ms) {
-  expiry_.start([&bucket = context_.bucket, life = context_.life, expired_ms,
-                 older = may_have_older_lives_] { return expire_some(bucket, life, expired_ms, older); },
-                [this](Left left) {
-                  if (left == Left::kNothing) may_have_older_lives_ = false;
-                  if (left != Left::kMore) expire_at_ = context_.env.now + context_.periods.upkeep;
-                });
+  expiry_.start(
+      [&bucket = context_.bucket, life = context_.life, steps = context_.steps, expired_ms,
+       older = may_have_older_lives_] { return expire_some(bucket, life, steps, expired_ms, older); },
+      [this](Left left) {
+        if (left == Left::kNothing) may_have_older_lives_ = false;
+        if (left != Left::kMore) expire_at_ = context_.env.now + context_.periods.upkeep;
+      });
 }
 
 }  // namespace metalog::backup

@@ -6,44 +6,20 @@
 #include "server/sequencer/lifetime/object_terms.h"
 
 namespace metalog::backup {
-namespace {
-
-bool fits(const PointChoice& choice, const Life& life, const PointName& point) {
-  return point.time_ms <= choice.time_ms.value_or(UINT64_MAX) &&
-         point.tail <= choice.upto.value_or(SeqNum::max()) &&
-         (!choice.id || *choice.id == PointId{life.number, point.index});
-}
-
-}  // namespace
 
 Result<Restorable> Restorable::find(Bucket& bucket, const PointChoice& choice) {
-  const auto lives = read_lives(bucket);
-  if (!lives) return lives.failure();
-  if (lives->empty()) return Failure{"it holds no continuous backup", ENOENT};
-  std::optional<Restorable> found;
-  std::vector<std::vector<PointName>> points(lives->size());
-  for (size_t at = lives->size(); at-- > 0;) {
-    const Life& life = (*lives)[at];
-    if (life.is_damaged()) continue;
-    auto listed = list_points(bucket, life);
-    if (!listed) return listed.failure();
-    points[at] = *listed;
-    if (found) continue;
-    std::erase_if(*listed, [&](const PointName& point) { return !fits(choice, life, point); });
-    auto whole = LifeReader(bucket, life).newest_whole(*listed);
-    if (!whole) return whole.failure();
-    if (*whole) found = Restorable(bucket, std::move(**whole));
+  const Result<Place> place = read_place(bucket);
+  if (!place) return place.failure();
+  if (place->lives.empty()) return Failure{"it holds no continuous backup", ENOENT};
+  Result<WholePoint> point = choose_point(bucket, *place, choice);
+  if (!point) return point.failure();
+  Restorable found(bucket, std::move(*point));
+  for (const Life& life : place->lives) {
+    const auto points = life.is_damaged() ? std::vector<PointName>() : list_points(bucket, life);
+    if (!points) return points.failure();
+    if (Status read = found.read_later_history(life, *points); !read) return read.failure();
   }
-  if (!found) {
-    return Failure{choice.id ? "it has no such point that is whole. The point may have expired"
-                   : choice.time_ms || choice.upto
-                       ? "it has no whole point that is so early"
-                       : "it has no whole point yet: its first copy is unfinished"};
-  }
-  for (size_t at = 0; at < lives->size(); ++at) {
-    if (Status read = found->read_later_history((*lives)[at], points[at]); !read) return read.failure();
-  }
-  return std::move(*found);
+  return found;
 }
 
 Result<Restorable> Restorable::of(Bucket& bucket, WholePoint point, bool downloads) {
@@ -65,7 +41,7 @@ Status Restorable::read_later_history(const Life& life, std::span<const PointNam
     Result<State> state = read_point(*bucket_, life, point);
     if (!state && !is_missing_or_damaged(state.failure())) return state.failure();
     if (!state) continue;
-    newest_ms_ = point.time_ms;
+    newest_ms_ = std::max({newest_ms_, point.time_ms, state->time_ms()});
     newest_states_.push_back(std::move(*state));
     break;
   }

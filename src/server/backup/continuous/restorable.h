@@ -2,25 +2,10 @@
 // backup's folder of it. All calls block.
 #pragma once
 
-#include "server/backup/continuous/life_reader.h"
+#include "server/backup/continuous/point_choice.h"
 #include "server/backup/old_metalogs.h"
 
 namespace metalog::backup {
-
-// Names a point for the other hosts of a restore.
-struct PointId {
-  bool operator==(const PointId&) const = default;
-
-  uint64_t life = 0;
-  MetaIndex index;
-};
-
-// The newest whole point that fits all of these.
-struct PointChoice {
-  std::optional<uint64_t> time_ms;  // It is no later.
-  std::optional<SeqNum> upto;       // It has no later record.
-  std::optional<PointId> id;
-};
 
 struct DownloadOptions {
   Disk* folder = nullptr;  // Without one, the shards are only checked.
@@ -36,7 +21,8 @@ class Restorable {
   static Result<Restorable> of(Bucket& bucket, WholePoint point, bool downloads);
 
   const PointName& name() const { return point_.name; }
-  PointId id() const { return {point_.life.number, point_.name.index}; }
+  PointId id() const { return PointId::of(point_); }
+  uint64_t time_ms() const { return point_.time_ms(); }
   // The time of the bucket's oldest point, which may not be whole, and of its newest.
   uint64_t oldest_ms() const { return oldest_ms_; }
   uint64_t newest_ms() const { return newest_ms_; }

@@ -33,8 +33,8 @@ Result<std::optional<WholePoint>> last_point_listing(Bucket& bucket, const Life&
   return LifeReader(bucket, life).newest_whole(std::span(*points).subspan(first));
 }
 
-Result<Sighting> look(Bucket& bucket, const Site& site, const Position& own) {
-  Result<Goal> found = find_goal(bucket, site, own);
+Result<Sighting> look(Bucket& bucket, const Site& site, const Position& own, const Place& known) {
+  Result<Goal> found = find_goal(bucket, site, own, known);
   if (!found) return found.failure();
   const auto goal = std::make_shared<const Goal>(std::move(*found));
   if (!goal->point.state.erasures().outdates(own.erasures)) return Sighting{goal, {goal, &goal->point}};
@@ -107,31 +107,31 @@ class Follower final : public Actor {
   void start_looking() {
     look_at_ = env_.now + options_.interval;
     if (env_.now < search_at_) return look_at_handover();
-    looking_.start([&bucket = options_.bucket, &site = options_.site,
-                    own = report_.position] { return look(bucket, site, own); },
+    looking_.start([&bucket = options_.bucket, &site = options_.site, own = report_.position,
+                    known = goal_ ? goal_->place : Place()] { return look(bucket, site, own, known); },
                    [this, began = env_.now, has_had_all = waypoints_.empty()](const Sighting& sighting) {
                      on_sighting(sighting, began, has_had_all);
                    });
   }
 
   void look_at_handover() {
-    looking_.start([&bucket = options_.bucket, restore = goal_->point.life.restore,
-                    known = goal_->step] { return newest_step(bucket, restore, known); },
-                   [this](const HandoverStep& step) {
-                     if (step.stops_log()) look_at_ = search_at_ = env_.now;
-                   });
+    looking_.start(
+        [&bucket = options_.bucket, known = goal_->place.steps] { return read_steps(bucket, known); },
+        [this](const Steps& steps) {
+          if (steps.newest.stops_log || !steps.decisions.empty()) look_at_ = search_at_ = env_.now;
+        });
   }
 
   void on_sighting(const Sighting& sighting, Time began, bool has_had_all) {
     goal_ = sighting.goal;
     // The decision may be for an older point than one that is found meanwhile.
-    if (goal_->step.stops_log() && !goal_->step.is_decided()) return;
+    if (goal_->is_asked()) return;
     const Position last = offered_ ? Position::of(offered_->state) : report_.position;
     const State& newest = goal_->point.state;
     if (last_restore_of(newest) != last.restore) return void(flaw_ = "the cluster has been restored");
     if (!continues(newest, last.seen)) {
       // Damage may hide the newest point for a moment.
-      if (newest.incarnations().current() != last.seen.incarnation || goal_->step.is_decided())
+      if (newest.incarnations().current() != last.seen.incarnation || goal_->decision)
         flaw_ = "the backup has gone back behind the standby";
       return;
     }
@@ -141,7 +141,7 @@ class Follower final : public Actor {
       return;
     }
     offered_ = sighting.point;
-    if (is_goal && !goal_->step.stops_log())
+    if (is_goal && !goal_->decision)
       search_at_ = began + std::min(offered_->life.streams / kStreamsInAnInterval, kLongestSearchPause) *
                                options_.interval;
     options_.supply.offer(offered_);
@@ -169,13 +169,14 @@ class Follower final : public Actor {
       if (waypoints_.front().newest_at) current_at_ = waypoints_.front().newest_at;
     }
     report_.flaw = flaw_.empty() ? std::move(progress.flaw) : flaw_;
-    if (goal_ && goal_->step.is_decided() && offered_.get() == &goal_->point && report_.flaw.empty() &&
+    if (goal_ && goal_->decision && offered_.get() == &goal_->point && report_.flaw.empty() &&
         progress.has >= offered_->state.index())
       report_.promotion = goal_;
     if (env_.now < report_at_ && report_.flaw.empty() && !report_.promotion) return;
     report_at_ = env_.now + options_.interval;
     report_.lag = current_at_ ? std::optional(env_.now - *current_at_) : std::nullopt;
     report_.problem = looking_.problem().empty() ? progress.problem : looking_.problem();
+    if (goal_ && goal_->place.steps.is_disputed) report_.problem = kDisputed;
     for (const auto& [stream, task] : fetching_) {
       if (report_.problem.empty() && stream < offered_->life.streams) report_.problem = task.problem();
     }

@@ -7,77 +7,105 @@ namespace {
 
 using Kind = HandoverStep::Kind;
 
+constexpr const char* kRefill = "move this host's folders aside and start its nodes, which then refill";
+
 Result<Goal> decided_goal(Bucket& bucket, const HandoverStep& step) {
   const Result<Life> life = read_life(bucket, step.life);
   if (!life) return life.failure();
   auto point =
       life->is_damaged() ? std::optional<WholePoint>() : LifeReader(bucket, *life).if_whole(step.point);
   if (!point) return point.failure();
-  if (*point) return Goal{std::move(**point), step};
+  if (*point) return Goal{std::move(**point), {}, step};
   return Failure{
-      "this site has been promoted, at a point that the backup no longer has. If it serves without this "
-      "host, "
-      "move this host's folders aside and start its nodes, which then refill"};
+      text("this site has been promoted, at a point that the backup no longer has. If it serves without this "
+           "host, ",
+           kRefill)};
 }
 
-// The cluster ignores numbers that it has seen, and its bucket may have been emptied or changed since.
-Status add_step(Bucket& bucket, const Goal& goal, const HandoverStep& step) {
-  const Life& life = goal.point.life;
-  if (goal.point.state.handover().step == kLastStep)
-    return Failure{"the cluster has handed over to a standby already", EALREADY};
-  const uint64_t last = std::max(goal.step.number, goal.point.state.handover().step) + 1;
-  for (uint64_t number = goal.step.number + 1; number <= last; ++number) {
-    HandoverStep next = number == last ? step : HandoverStep();
-    next.number = number;
-    next.origin = life.origin;
-    if (Status created = create_step(bucket, life.restore, next); !created) {
-      if (created.failure().error_number != EEXIST) return created;
-      return Failure{"another `metalog promote` has got in between: run this again", EEXIST};
-    }
+Result<std::vector<HandoverStep>> decisions_from(Bucket& bucket, const Place& place, IncarnationId row) {
+  if (row == place.newest_life()->restore) return place.steps.decisions;
+  Result<Steps> steps = read_steps(bucket, {.row = row});
+  if (!steps) return steps.failure();
+  return std::move(steps->decisions);
+}
+
+// The one that made the owner, if that has no whole point of its own yet.
+Result<std::optional<HandoverStep>> fresh_decision(Bucket& bucket, const Goal& goal) {
+  const auto decisions = decisions_from(bucket, goal.place, goal.point.life.restore);
+  if (!decisions) return decisions.failure();
+  const bool is_fresh = !decisions->empty() && decisions->back().restore == goal.place.steps.row;
+  return is_fresh ? std::optional(decisions->back()) : std::nullopt;
+}
+
+Status check_is_not_promoted(Bucket& bucket, const Place& place, const Site& site) {
+  IncarnationId row = place.steps.row;
+  for (auto life = place.lives.rbegin(); life != place.lives.rend(); ++life) {
+    if (life->is_damaged() || std::exchange(row, life->restore) == life->restore) continue;
+    const auto decisions = decisions_from(bucket, place, row);
+    if (!decisions) return decisions.failure();
+    if (decisions->empty()) continue;
+    if (!site.sequencer_of(decisions->back())) break;
+    return Failure{
+        text("this site has been promoted without this host, and the backup is now its own. So ", kRefill,
+             ". If this is another site with the same names and addresses, add --same-names"),
+        EALREADY};
   }
   return {};
 }
 
 }  // namespace
 
-Result<WholePoint> newest_point(Bucket& bucket) {
-  const auto lives = read_lives(bucket);
-  if (!lives) return lives.failure();
-  if (lives->empty()) return Failure{"it holds no continuous backup"};
-  auto newest = newest_whole_point(bucket, *lives);
-  if (!newest) return newest.failure();
-  if (!*newest) return Failure{"it has no whole point yet: its first copy is unfinished", EAGAIN};
-  return std::move(**newest);
-}
-
 bool Goal::is_final() const {
+  if (decision) return is_lossless(decision->restore);
   const entry::Handover& handover = point.state.handover();
-  return handover.stops_log && handover.step + (step.is_decided() ? 1 : 0) == step.number;
+  return handover.stops_log && point.life.restore == place.steps.row && handover.step == place.steps.end() &&
+         !place.steps.is_disputed;
 }
 
-Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Position>& own) {
-  Result<WholePoint> newest = newest_point(bucket);
-  if (!newest) return newest.failure();
-  const Life& life = newest->life;
-  if (Status fits = site.check_fit(life.cluster, newest->state); !fits) return fits.failure();
+Result<Goal> newest_point(Bucket& bucket, Place known) {
+  for (;;) {
+    Result<Place> place = read_place(bucket, std::move(known));
+    if (!place) return place.failure();
+    if (place->lives.empty()) return Failure{"it holds no continuous backup"};
+    auto point = place->history ? newest_whole_point(bucket, place->lives, *place->history)
+                                : std::optional<WholePoint>();
+    if (!point) return point.failure();
+    if (!*point) return Failure{"it has no whole point yet: its first copy is unfinished", EAGAIN};
+    const Result<Steps> after = read_steps(bucket, place->steps);
+    if (!after) return after.failure();
+    place->history.reset();
+    if (after->row == place->steps.row && after->end() == place->steps.end())
+      return Goal{std::move(**point), std::move(*place)};
+    known = std::move(*place);
+  }
+}
+
+Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Position>& own, Place known) {
+  Result<Goal> goal = newest_point(bucket, std::move(known));
+  if (!goal) return goal;
+  const Life& life = goal->point.life;
+  if (Status fits = site.check_fit(life.cluster, goal->point.state); !fits) return fits.failure();
   if (own && own->origin != life.origin)
     return Failure{
         "it is now the backup of another cluster. To follow that, move the standby's folders aside"};
   // The rest of this site may have been promoted while this host was down, and has backed itself up since.
-  if (own && own->restore != life.restore) {
-    const Result<HandoverStep> step = newest_step(bucket, own->restore);
-    if (!step) return step.failure();
-    if (step->is_decided() && step->site == site.id()) return decided_goal(bucket, *step);
+  const auto missed = own ? decisions_from(bucket, goal->place, own->restore) : std::vector<HandoverStep>();
+  if (!missed) return missed.failure();
+  for (const HandoverStep& decision : *missed) {
+    if (site.sequencer_of(decision)) return decided_goal(bucket, decision);
   }
-  const Result<HandoverStep> step = newest_step(bucket, life.restore);
-  if (!step) return step.failure();
-  if (!step->is_decided()) return Goal{std::move(*newest), *step};
-  if (step->site == site.id()) return decided_goal(bucket, *step);
-  return Failure{
-      "a standby with another configuration has been promoted, and its first copy is unfinished. If this "
-      "host "
-      "belongs to that site, give it the same file as the others",
-      EBUSY};
+  const auto fresh = fresh_decision(bucket, *goal);
+  if (!fresh) return fresh.failure();
+  if (*fresh) {
+    if (site.sequencer_of(**fresh) && (own || !site.has_namesake())) return decided_goal(bucket, **fresh);
+    return Failure{
+        "a standby with another configuration has been promoted, and its first copy is unfinished. If this "
+        "host belongs to that site, give it the same file as the others",
+        EBUSY};
+  }
+  const Status is_new =
+      own || site.has_namesake() ? Status() : check_is_not_promoted(bucket, goal->place, site);
+  return is_new ? goal : is_new.failure();
 }
 
 Result<Restorable> with_later_history(Bucket& bucket, const WholePoint& point, bool downloads) {
@@ -90,23 +118,29 @@ Result<Restorable> with_later_history(Bucket& bucket, const WholePoint& point, b
 }
 
 Status cancel_handover(Bucket& bucket) {
-  Result<WholePoint> point = newest_point(bucket);
-  if (!point) return point.failure();
-  const Result<HandoverStep> step = newest_step(bucket, point->life.restore);
-  if (!step) return step.failure();
-  if (step->is_decided())
-    return Failure{"a standby has been promoted already, which can't be cancelled", EALREADY};
-  const entry::Handover seen = point->state.handover();
-  const bool is_stopped = seen.step > step->number ? seen.stops_log : step->stops_log();
-  return is_stopped ? add_step(bucket, {std::move(*point), *step}, {.kind = Kind::kCancelled}) : Status();
+  const Result<Goal> goal = newest_point(bucket);
+  if (!goal) return goal.failure();
+  const auto decision = fresh_decision(bucket, *goal);
+  if (!decision) return decision.failure();
+  if (*decision) return Failure{"a standby has been promoted already, which can't be cancelled", EALREADY};
+  if (!goal->is_asked()) return {};
+  if (!goal->place.steps.is_legible_to(goal->point.state)) return Failure{kIllegible};
+  return add_step(bucket, goal->place.steps, goal->point.state, {.kind = Kind::kCancelled});
 }
 
 Result<Goal> Handover::find_promotable() {
-  Result<Goal> goal = find_goal(bucket_, site_, own_);
-  if (!goal || goal->step.is_decided()) return goal;
+  Result<Goal> goal = find_goal(bucket_, site_, own_, known_);
+  if (!goal || goal->decision) return goal;
+  known_ = goal->place;
+  if (mode_ != Mode::kTakingOver) {
+    const char* way_out =
+        ". If the real cluster is lost, --force --take-over promotes the history that this standby has";
+    if (goal->place.steps.is_disputed) return Failure{text(kDisputed, way_out), ECANCELED};
+    if (!goal->place.steps.is_legible_to(goal->point.state)) return Failure{text(kIllegible, way_out)};
+  }
   if (goal->point.life.restore != own_.restore)
     return Failure{"the cluster has been restored, and the standby has yet to copy it anew"};
-  if (!is_forced_ && goal->point.state.version() < kThirdClusterVersion)
+  if (mode_ == Mode::kPlanned && goal->point.state.version() < kThirdClusterVersion)
     return Failure{"the cluster can't hand over before `metalog upgrade finalize`"};
   return goal;
 }
@@ -114,33 +148,34 @@ Result<Goal> Handover::find_promotable() {
 Status Handover::ask() {
   const Result<Goal> goal = find_promotable();
   if (!goal) return goal.failure();
-  if (goal->step.stops_log()) return {};
-  const Result<uint64_t> newest_life = newest_in(bucket_, kLivesFolder);
-  if (!newest_life) return newest_life.failure();
-  if (!is_forced_ && *newest_life != goal->point.life.number)
+  const Steps& steps = goal->place.steps;
+  if (goal->decision || (steps.newest.stops_log && steps.damaged == 0)) return {};
+  const Life& life = goal->point.life;
+  if (mode_ == Mode::kPlanned &&
+      (life.number != goal->place.lives.back().number || life.restore != steps.row))
     return Failure{"the backup is making a new full copy, and the log would be stopped until that is whole"};
   if (const auto history = with_later_history(bucket_, goal->point, false); !history)
     return history.failure();
-  return add_step(bucket_, *goal, {.kind = Kind::kAsked});
+  return add_step(bucket_, steps, goal->point.state, {.kind = Kind::kAsked});
 }
 
 // A host takes no point that it finds after the asking. So the newest from then on is no older than any
 // host's.
-Result<std::optional<Goal>> Handover::decide(uint32_t drawn_bits) {
-  const Result<HandoverStep> asked = newest_step(bucket_, own_.restore);
-  if (!asked) return asked.failure();
+Result<std::optional<Goal>> Handover::decide(const Ticket& ticket) {
   Result<Goal> goal = find_promotable();
   if (!goal) return goal.failure();
-  if (goal->step.is_decided()) return std::optional(std::move(*goal));
-  if (!goal->step.stops_log()) return Failure{"the handover has been cancelled", ECANCELED};
-  if (goal->step.number != asked->number || (!is_forced_ && !goal->is_final())) return std::optional<Goal>();
+  if (goal->decision) return std::optional(std::move(*goal));
+  if (!goal->is_asked()) return Failure{"the handover has been cancelled", ECANCELED};
+  if (mode_ == Mode::kPlanned && !goal->is_final()) return std::optional<Goal>();
   const HandoverStep decision{
       .kind = Kind::kDecided,
-      .site = site_.id(),
-      .restore = site_.promoted(goal->point.state, drawn_bits, goal->is_final()).incarnations().current(),
+      .site = site_.id_at(ticket.sequencer),
+      .restore =
+          site_.promoted(goal->point.state, ticket.drawn_bits, goal->is_final()).incarnations().current(),
       .life = goal->point.life.number,
       .point = goal->point.name};
-  if (Status added = add_step(bucket_, *goal, decision); !added) return added.failure();
+  if (Status added = add_step(bucket_, goal->place.steps, goal->point.state, decision); !added)
+    return added.failure();
   goal = find_promotable();
   return goal ? Result<std::optional<Goal>>(std::move(*goal)) : goal.failure();
 }

@@ -5,10 +5,18 @@
 
 namespace metalog::backup {
 
-Site::Site(ClusterId cluster, const SequencerOptions& options)
-    : cluster_(cluster), plan_(plan_founding(options, 0)) {}
+Site::Site(ClusterId cluster, const SequencerOptions& options, bool has_namesake)
+    : cluster_(cluster), plan_(plan_founding(options, 0)), has_namesake_(has_namesake) {}
 
-uint64_t Site::id() const { return hash64(encoded(plan_)); }
+uint64_t Site::id_at(const std::string& sequencer) const { return hash64(encoded(plan_) + sequencer); }
+
+std::optional<std::string> Site::sequencer_of(const HandoverStep& decision) const {
+  if (decision.site == id_at("")) return "";
+  for (const Member& member : plan_.members) {
+    if (member.role == Role::kSequencer && decision.site == id_at(member.name)) return member.name;
+  }
+  return std::nullopt;
+}
 
 uint64_t Site::placement_id() const { return hash64(encoded(plan_.replicas)); }
 

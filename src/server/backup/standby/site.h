@@ -21,11 +21,14 @@ struct Position {
 
 class Site {
  public:
-  // The options have passed `check_founding`.
-  Site(ClusterId cluster, const SequencerOptions& options);
+  // The options have passed `check_founding`. It `has_namesake` if the site that it follows has the same.
+  Site(ClusterId cluster, const SequencerOptions& options, bool has_namesake = false);
 
-  // Every host of the site has the same.
-  uint64_t id() const;
+  bool has_namesake() const { return has_namesake_; }
+  // For a decision that is made on this sequencer's host. Two sites with the same file have the same.
+  uint64_t id_at(const std::string& sequencer) const;
+  // Empty for a decision of another site. One of release 0.6.0 gives an empty name.
+  std::optional<std::string> sequencer_of(const HandoverStep& decision) const;
   // While it stays the same, so may the storage nodes' data.
   uint64_t placement_id() const;
   std::vector<ShardId> shards_of(Address loop) const;
@@ -42,6 +45,7 @@ class Site {
  private:
   ClusterId cluster_;
   entry::Founding plan_;
+  bool has_namesake_;
 };
 
 }  // namespace metalog::backup
