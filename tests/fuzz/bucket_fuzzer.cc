@@ -28,7 +28,7 @@ std::string log_of(Offset first) {
       {.shard = 0, .epoch = Epoch(1), .first = first, .count = 1, .entries = entries.view()}});
 }
 
-// One life with a shard, two objects, a point, a page of erasures and a step of a handover.
+// One life with a shard, two objects, a point, a page of erasures and a claim.
 std::map<std::string, std::string> sound_objects() {
   const Member node{"storage0", Role::kStorage, "host:1", "host"};
   State state;
@@ -38,12 +38,18 @@ std::map<std::string, std::string> sound_objects() {
                           entry::Cut{1000, {{0, 2, 2, 0}}}})
     CHECK(state.apply(encode_entry(state.hash(), entry)).ok());
   sim::SimBucket bucket(1);
-  const Life life{.number = 1, .id = 9, .cluster = kCluster, .origin = state.origin(), .streams = 1};
+  const Life life{.number = 1,
+                  .id = 9,
+                  .cluster = kCluster,
+                  .origin = state.origin(),
+                  .begun = state.newest(),
+                  .streams = 1};
   const PointName point{0, state.index(), state.tail(), 1000};
   const Erasure erasure{state.hasher(kCluster)("ann"), state.tail(), {Epoch(2)}};
   CHECK(create_life(bucket, life) && put_point(bucket, life, point, state.snapshot()) &&
         put_page(bucket, life, {1, state.incarnations(), state.index() + 1, {erasure}}) &&
-        create_step(bucket, {}, {1, HandoverStep::Kind::kAsked, state.origin()}));
+        add_step(bucket, {}, state,
+                 step_of({.owner = state.incarnations().current(), .life = 1, .point = point}, true)));
   for (const uint64_t number : {1, 2}) {
     Object object{{.number = number,
                    .sealed = state.newest(),
