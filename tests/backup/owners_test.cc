@@ -109,6 +109,16 @@ TEST_F(Owners, OriginalObjectsToACloneThatStartsFirst) {
   expect_lossless_handover();
 }
 
+TEST_F(Owners, CloneDoesNotClaimAgainAfterATakeOver) {
+  clone_folders(other);
+  start_other();
+  run_both_for(2s);
+  append("orders", 10);
+  ASSERT_TRUE(take_over(cluster));
+  other.run_for(3s);
+  EXPECT_TRUE(backup::read_place(bucket)->steps.is_owned_by(cluster.state().incarnations().current()));
+}
+
 TEST_F(Owners, DisputeDoesNotKeepAnOperatorFromPromoting) {
   clone_folders(other);
   restart();

@@ -66,7 +66,7 @@ bool Place::is_continued_by(const Incarnations& incarnations, MetaIndex index) c
   };
   if (incarnations.last_restore().value_or(IncarnationId{}) != steps.row) return false;
   if (history && last_restore_of(*history) == steps.row && !has(history->newest())) return false;
-  if (steps.claim) return incarnations.knows(steps.claim->owner);
+  if (steps.claim) return has({steps.claim->owner, steps.claim->index});
   return newest_life() == nullptr || has(newest_life()->begun);
 }
 
@@ -117,18 +117,17 @@ Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::
 }
 
 Status claim(Bucket& bucket, const Place& place, const State& state, Claim::Kind kind) {
-  Claim own{kind, state.incarnations().current(), last_restore_of(state)};
-  const bool stays_in_row = own.row == place.steps.row;
-  if (!stays_in_row) {
+  Claim own{kind, state.incarnations().current(), state.index()};
+  if (last_restore_of(state) != place.steps.row) {
     const Result<uint64_t> after = end_of_own_row(bucket, state);
     if (!after) return after.failure();
-    own.after = *after;
+    own.link = {last_restore_of(state), *after};
   }
   const auto point = newest_whole_point(bucket, place.lives, state);
   if (!point) return point.failure();
   if (*point) std::tie(own.life, own.point) = std::pair((*point)->life.number, (*point)->name);
   // A restart doesn't cancel a handover.
-  const bool stops_log = stays_in_row && place.steps.newest_known_to(state).stops_log;
+  const bool stops_log = !own.link && place.steps.newest_known_to(state).stops_log;
   return add_step(bucket, place.steps, state, step_of(own, stops_log));
 }
 
@@ -151,7 +150,9 @@ Status take_over(Bucket& bucket, ClusterId cluster, const State& state) {
     if (!place) return place.failure();
     if (!place->is_of(cluster, state.origin())) return Failure{"it holds the backup of another cluster"};
     Status claimed = claim(bucket, *place, state, Claim::Kind::kGiven);
-    if (claimed || claimed.failure().error_number != EEXIST) return claimed;
+    if (!claimed && claimed.failure().error_number != EEXIST) return claimed;
+    // Only a claim in its own row says how far it has got, which keeps an earlier clone from claiming.
+    if (claimed && place->steps.row == last_restore_of(state)) return {};
   }
 }
 

@@ -7,20 +7,23 @@ namespace {
 
 using Kind = HandoverStep::Kind;
 
-// A claim's kind and number share the field of its life.
+// A claim's kind and its link's number share the field of its life.
 constexpr int kAfterShift = 32;
+constexpr uint64_t kLinkBit = uint64_t{1} << 61;
 constexpr int kKindShift = 62;
 
 std::optional<Claim> claim_in(const HandoverStep& step) {
-  if (step.is_decided())
-    return Claim{Claim::Kind::kGiven, step.restore, step.restore, 0, step.life, step.point};
   if (step.restore == IncarnationId{}) return std::nullopt;
-  return Claim{.kind = static_cast<Claim::Kind>(step.life >> kKindShift),
-               .owner = step.restore,
-               .row = IncarnationId{step.site},
-               .after = (step.life % (uint64_t{1} << kKindShift)) >> kAfterShift,
-               .life = static_cast<uint32_t>(step.life),
-               .point = step.point};
+  Claim claim{.owner = step.restore, .life = static_cast<uint32_t>(step.life), .point = step.point};
+  claim.kind = step.is_decided() ? Claim::Kind::kGiven : static_cast<Claim::Kind>(step.life >> kKindShift);
+  if (step.is_decided()) {
+    claim.link = {step.restore};
+  } else if ((step.life & kLinkBit) != 0) {
+    claim.link = {IncarnationId{step.site}, (step.life % kLinkBit) >> kAfterShift};
+  } else {
+    claim.index = MetaIndex(step.site);
+  }
+  return claim;
 }
 
 void take_in(Steps& steps, const HandoverStep& step) {
@@ -36,18 +39,19 @@ void take_in(Steps& steps, const HandoverStep& step) {
     steps.given_to = claim->owner;
     steps.is_disputed = false;
   }
-  if (claim->row == steps.row) return;
-  steps.left_at[std::exchange(steps.row, claim->row)] = step.number;
-  steps.newest = {std::max(claim->after, steps.left_at[steps.row]), false};
+  if (!claim->link) return;
+  steps.left_at[std::exchange(steps.row, claim->link->row)] = step.number;
+  steps.newest = {std::max(claim->link->after, steps.left_at[steps.row]), false};
 }
 
 }  // namespace
 
 HandoverStep step_of(const Claim& claim, bool stops_log) {
+  const uint64_t link = claim.link ? kLinkBit | claim.link->after << kAfterShift : 0;
   return {.kind = stops_log ? Kind::kAsked : Kind::kCancelled,
-          .site = static_cast<uint64_t>(claim.row),
+          .site = claim.link ? static_cast<uint64_t>(claim.link->row) : claim.index.value,
           .restore = claim.owner,
-          .life = static_cast<uint64_t>(claim.kind) << kKindShift | claim.after << kAfterShift | claim.life,
+          .life = static_cast<uint64_t>(claim.kind) << kKindShift | link | claim.life,
           .point = claim.point};
 }
 

@@ -16,11 +16,16 @@ struct Claim {
     kObjection,  // It names no owner, but a site whose history has lost the place unasked.
   };
 
+  // The steps go on in another row, after this number.
+  struct Link {
+    IncarnationId row{};
+    uint64_t after = 0;
+  };
+
   Kind kind = Kind::kTaken;
   IncarnationId owner{};
-  // The steps go on in this row, after that number if it is another.
-  IncarnationId row{};
-  uint64_t after = 0;
+  MetaIndex index;  // It had got so far. A claim with a link has no room for that.
+  std::optional<Link> link;
   // The newest whole point of the owner's history. The life is zero if there was none.
   uint64_t life = 0;
   PointName point;
