@@ -117,6 +117,8 @@ TEST_F(Owners, CloneDoesNotClaimAgainAfterATakeOver) {
   ASSERT_TRUE(take_over(cluster));
   other.run_for(3s);
   EXPECT_TRUE(backup::read_place(bucket)->steps.is_owned_by(cluster.state().incarnations().current()));
+  // The clone's points are the newest, and they know the owner's incarnation.
+  EXPECT_TRUE(backup::continues(cluster.state(), find()->outline().state.newest()));
 }
 
 TEST_F(Owners, DisputeDoesNotKeepAnOperatorFromPromoting) {

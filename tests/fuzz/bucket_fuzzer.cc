@@ -48,8 +48,7 @@ std::map<std::string, std::string> sound_objects() {
   const Erasure erasure{state.hasher(kCluster)("ann"), state.tail(), {Epoch(2)}};
   CHECK(create_life(bucket, life) && put_point(bucket, life, point, state.snapshot()) &&
         put_page(bucket, life, {1, state.incarnations(), state.index() + 1, {erasure}}) &&
-        add_step(bucket, {}, state,
-                 step_of({.owner = state.incarnations().current(), .life = 1, .point = point}, true)));
+        add_step(bucket, {}, state, step_of({.owner = state.newest(), .life = 1, .point = point}, true)));
   for (const uint64_t number : {1, 2}) {
     Object object{{.number = number,
                    .sealed = state.newest(),

@@ -19,7 +19,7 @@ Result<MaybeState> newest_state_since(Bucket& bucket, const Life& life, const st
   if (!points) return points.failure();
   for (const PointName& point : *points) {
     Result<MaybeState> state = state_if_sound(bucket, life, point);
-    if (!state || (*state && (!claim || (*state)->incarnations().knows(claim->owner)))) return state;
+    if (!state || (*state && (!claim || continues(**state, claim->owner)))) return state;
     if (claim && life.number == claim->life && point.index <= claim->point.index) break;
   }
   return MaybeState();
@@ -66,7 +66,7 @@ bool Place::is_continued_by(const Incarnations& incarnations, MetaIndex index) c
   };
   if (incarnations.last_restore().value_or(IncarnationId{}) != steps.row) return false;
   if (history && last_restore_of(*history) == steps.row && !has(history->newest())) return false;
-  if (steps.claim) return has({steps.claim->owner, steps.claim->index});
+  if (steps.claim) return has(steps.claim->owner);
   return newest_life() == nullptr || has(newest_life()->begun);
 }
 
@@ -117,7 +117,7 @@ Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::
 }
 
 Status claim(Bucket& bucket, const Place& place, const State& state, Claim::Kind kind) {
-  Claim own{kind, state.incarnations().current(), state.index()};
+  Claim own{kind, state.newest()};
   if (last_restore_of(state) != place.steps.row) {
     const Result<uint64_t> after = end_of_own_row(bucket, state);
     if (!after) return after.failure();
@@ -132,14 +132,13 @@ Status claim(Bucket& bucket, const Place& place, const State& state, Claim::Kind
 }
 
 Status object_if_displaced(Bucket& bucket, const Steps& steps, const State& state) {
-  const Incarnations& own = state.incarnations();
-  if (steps.is_disputed || steps.damaged > 0 || !steps.claim || own.knows(steps.claim->owner)) return {};
+  if (steps.is_disputed || steps.damaged > 0 || !steps.claim || continues(state, steps.claim->owner))
+    return {};
   const Result<Steps> since = read_steps(bucket, {.row = last_restore_of(state)});
   if (!since) return since.failure();
   // A drill's row leads nowhere.
-  if (since->row != steps.row || (since->given_to != IncarnationId{} && !own.knows(since->given_to)))
-    return {};
-  return add_step(bucket, steps, state, step_of({Claim::Kind::kObjection, own.current()}, false));
+  if (since->row != steps.row || (since->given_to && !continues(state, *since->given_to))) return {};
+  return add_step(bucket, steps, state, step_of({Claim::Kind::kObjection, state.newest()}, false));
 }
 
 Status take_over(Bucket& bucket, ClusterId cluster, const State& state) {

@@ -71,7 +71,7 @@ Result<Left> expire_some(Bucket& bucket, const Life& life, const Steps& known, u
   // A promotion that is asked for after this takes no older point, nor does another site's claim.
   const Result<Steps> steps = read_steps(bucket, known);
   if (!steps) return steps.failure();
-  if (steps->newest.stops_log || !steps->is_owned_by(known.claim->owner)) return Left::kAll;
+  if (steps->newest.stops_log || !steps->is_owned_by(known.claim->owner.incarnation)) return Left::kAll;
   Result<bool> has_more = remove_some(bucket, life.points_folder(), (*oldest)->name.name());
   if (has_more && !*has_more && may_have_older_lives) has_more = remove_older_lives(bucket, life);
   if (has_more && !*has_more) has_more = remove_old_pages(bucket, reader, **oldest);

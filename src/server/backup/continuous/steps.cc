@@ -14,14 +14,14 @@ constexpr int kKindShift = 62;
 
 std::optional<Claim> claim_in(const HandoverStep& step) {
   if (step.restore == IncarnationId{}) return std::nullopt;
-  Claim claim{.owner = step.restore, .life = static_cast<uint32_t>(step.life), .point = step.point};
+  Claim claim{.owner = {step.restore}, .life = static_cast<uint32_t>(step.life), .point = step.point};
   claim.kind = step.is_decided() ? Claim::Kind::kGiven : static_cast<Claim::Kind>(step.life >> kKindShift);
   if (step.is_decided()) {
     claim.link = {step.restore};
   } else if ((step.life & kLinkBit) != 0) {
     claim.link = {IncarnationId{step.site}, (step.life % kLinkBit) >> kAfterShift};
   } else {
-    claim.index = MetaIndex(step.site);
+    claim.owner.index = MetaIndex(step.site);
   }
   return claim;
 }
@@ -49,8 +49,8 @@ void take_in(Steps& steps, const HandoverStep& step) {
 HandoverStep step_of(const Claim& claim, bool stops_log) {
   const uint64_t link = claim.link ? kLinkBit | claim.link->after << kAfterShift : 0;
   return {.kind = stops_log ? Kind::kAsked : Kind::kCancelled,
-          .site = claim.link ? static_cast<uint64_t>(claim.link->row) : claim.index.value,
-          .restore = claim.owner,
+          .site = claim.link ? static_cast<uint64_t>(claim.link->row) : claim.owner.index.value,
+          .restore = claim.owner.incarnation,
           .life = static_cast<uint64_t>(claim.kind) << kKindShift | link | claim.life,
           .point = claim.point};
 }

@@ -23,8 +23,9 @@ struct Claim {
   };
 
   Kind kind = Kind::kTaken;
-  IncarnationId owner{};
-  MetaIndex index;  // It had got so far. A claim with a link has no room for that.
+  // The owner's newest entry. A clone from earlier in that incarnation lacks it. With a link, the index isn't
+  // kept.
+  wire::SeenEntry owner;
   std::optional<Link> link;
   // The newest whole point of the owner's history. The life is zero if there was none.
   uint64_t life = 0;
@@ -36,7 +37,7 @@ HandoverStep step_of(const Claim& claim, bool stops_log);
 struct Steps {
   uint64_t end() const { return newest.step + damaged; }
   bool is_owned_by(IncarnationId incarnation) const {
-    return damaged == 0 && claim && claim->owner == incarnation;
+    return damaged == 0 && claim && claim->owner.incarnation == incarnation;
   }
   // A metalog remembers its row's newest step, also if the bucket has lost that.
   entry::Handover newest_known_to(const State& state) const;
@@ -48,9 +49,9 @@ struct Steps {
   uint64_t damaged = 0;    // So many follow it.
   uint64_t origin = 0;     // Of the last step that was read.
   std::optional<Claim> claim;
-  IncarnationId given_to{};             // The last owner that an operator has named.
-  bool is_disputed = false;             // A site has objected since.
-  std::vector<HandoverStep> decisions;  // Each is a claim too.
+  std::optional<wire::SeenEntry> given_to;  // The last owner that an operator has named.
+  bool is_disputed = false;                 // A site has objected since.
+  std::vector<HandoverStep> decisions;      // Each is a claim too.
   std::map<IncarnationId, uint64_t> left_at;
 };
 
