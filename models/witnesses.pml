@@ -1,5 +1,6 @@
 /* The sequencers and their witnesses, with power cuts in which every sequencer may lose synced entries.
- * No cut that was committed is ever replaced, and the cluster can always go on while its faults are few.
+ * No cut that was committed and no command that was confirmed is ever replaced,
+ * and the cluster can always go on while its faults are few.
  *
  * Entries form a tree, and a log is its last entry, as with the hash chain. Any entry may reach any witness
  * at any later time, so messages are lost, late and repeated. The sequencers are only what sequencers.pml
@@ -71,6 +72,7 @@ byte chain[ROOM] = 1; /* The entry and all before it, as a set. IDs rise along a
 byte term_of[ROOM];
 byte panel[ROOM] = PANEL; /* After this entry. */
 byte guarded;             /* The cuts and changes of the panel. Other entries are commands. */
+byte confirmed;           /* The commands that a client has been told are done. */
 byte synced = 1;          /* Those that a majority has synced in their own term. */
 byte witnessed_by[ROOM];  /* In their own term too, while their leader may still count on it. */
 
@@ -103,7 +105,7 @@ byte era;   /* The highest that they know, and then the next. */
 bool is_raising;
 byte raised;
 
-byte chosen; /* The newest entry that was ever committed, less the commands that all sequencers lost. */
+byte chosen; /* The newest entry that was ever committed, less the unconfirmed commands that all sequencers lost. */
 byte power_cuts;
 byte inquiries; /* There is one after each. */
 bool beyond; /* Most sequencers have lost entries, at some time. */
@@ -169,6 +171,12 @@ inline keep(w, e) {
 #define WITNESSED(i) \
   (IN_ANY(panel[commit[i]], witnessed_by[m]) || IS_ALL_LEFT(witnessed_by[m], MEMBERS(panel[commit[i]])))
 #endif
+/* A command is committed without witnesses too. A repeat confirms it later, by an entry of its own. */
+#ifdef WITHOUT_WITNESSED_CONFIRMATIONS
+#define CONFIRMS(i) true
+#else
+#define CONFIRMS(i) WITNESSED(i)
+#endif
 /* Commits one more entry n, if it may. That is judged by the panel before it, and by an entry m of this term. */
 inline commit_next(i) {
   n = 0; m = 0;
@@ -180,6 +188,7 @@ inline commit_next(i) {
   :: m > 0 && HAS(synced, m) && (!HAS(guarded, n) || WITNESSED(i)) ->
     assert(HOLDS(n, chosen) || HOLDS(chosen, n)); /* No number is given out twice. */
     chosen = (HOLDS(n, chosen) -> n : chosen);
+    confirmed = confirmed | (CONFIRMS(i) -> chain[n] : 0);
     commit[i] = n; witnessed_by[n] = 0; synced = synced & ~BIT(n);
     has_voters = has_voters || n == m
   :: else
@@ -254,7 +263,7 @@ inline cut_power(e) {
   floor = e
 }
 /* They come back with any log that ever was, and the lowest term that goes with it. */
-inline lose_all(e) { cut_power(e); beyond = true; term = term_of[e]; chosen = NEWEST(chain[chosen] & (guarded | 1)) }
+inline lose_all(e) { cut_power(e); beyond = true; term = term_of[e]; chosen = NEWEST(chain[chosen] & (guarded | confirmed | 1)) }
 
 /* The faults end, but for the witnesses that aren't `up`. A new cut must then be committed. */
 inline go_on() {
@@ -303,15 +312,24 @@ inline go_on() {
 #define MAY_DIE(w) (w < W - 1 && COUNT(dead) < DEATHS && !HAS(dead, w) && \
   (dead == 0 || (OUTLIVES(0) && OUTLIVES(1) && !is_hearing && !is_raising)))
 
-/* An emptied witness counts again once an entry that came later is committed, such as its boot's. */
+/* A witness whose newest file is damaged has an older record. */
+#ifdef WITHOUT_NOTICING_DAMAGE
+#define KNOWS_OF_DAMAGE(e) (e == 0)
+#else
+#define KNOWS_OF_DAMAGE(e) true
+#endif
+#define FALL_BACK(w, e) \
+  :: d_step { WIPES && w < W && wiped_at == 255 && EXISTS(e) && (e == 0 || NEWER(kept[w % W], e)) -> \
+              wiped_at = entries; blank = KNOWS_OF_DAMAGE(e) << w; kept[w % W] = e; known_era[w % W] = term_of[e] / ERA }
+
+/* An emptied or damaged witness counts again once an entry that came later is committed, such as its boot's. */
 #define WITNESS(w) \
   FOR_EACH_ENTRY(KEEP, w) \
   :: d_step { w < W && MAY_HEAR(w % W) -> hear(w % W) } \
   :: d_step { w < W && MAY_RAISE(w % W) -> raise(w % W) } \
   :: d_step { MAY_DIE(w) -> dead = dead | BIT(w) } \
   :: d_step { !has_voters && HAS(dead & ~excused, w) -> excused = excused | BIT(w) } \
-  :: d_step { WIPES && w < W && wiped_at == 255 -> \
-              wiped_at = entries; blank = BIT(w); kept[w % W] = 0; known_era[w % W] = 0 } \
+  FOR_EACH_ENTRY(FALL_BACK, w) \
   :: d_step { HAS(blank, w) && chosen > wiped_at -> \
               blank = 0; kept[w % W] = (NEWER(chosen, kept[w % W]) -> chosen : kept[w % W]); \
               known_era[w % W] = HIGHER(known_era[w % W], term_of[chosen] / ERA) }

@@ -133,15 +133,19 @@ class Audit {
     append_to_every_shard();
   }
 
-  // It commits nothing until most of some set are back.
-  bool new_leader_lacks_witnesses(Term earlier) {
+  // Then no command is confirmed. A new leader doesn't even commit one.
+  bool lacks_witnesses() {
     const auto is_up = [&](Address loop) { return cluster_.host_at(loop).up(); };
-    const auto has_quorum = [&](const WitnessSet& set) {
-      return 2 * static_cast<size_t>(std::ranges::count_if(set, is_up)) > set.size();
-    };
-    const auto is_later = [&](Host* host) { return host->metric("sequencer_term") > earlier.value; };
-    return std::ranges::none_of(cluster_.state().panel().sets, has_quorum) &&
-           std::ranges::any_of(cluster_.hosts(Role::kSequencer), is_later);
+    const std::vector<WitnessSet>& sets = cluster_.state().panel().sets;
+    return !sets.empty() && std::ranges::none_of(sets, [&](const WitnessSet& set) {
+      return static_cast<size_t>(std::ranges::count_if(set, is_up)) >=
+             witnesses_to_write(set, cluster_.state().f());
+    });
+  }
+
+  bool has_later_term(Term earlier) {
+    return std::ranges::any_of(cluster_.hosts(Role::kSequencer),
+                               [&](Host* host) { return host->metric("sequencer_term") > earlier.value; });
   }
 
   // All replicas of a shard go down amid appends with links to it and from it. The history shows afterwards
@@ -169,7 +173,10 @@ class Audit {
     cluster_.run_for(100ms);
     const Trim trim{cluster_.state().tail() + 1};
     Client& client = any_engine();
-    const bool must_wait = !client.call(trim).ok() && new_leader_lacks_witnesses(term);
+    const bool must_wait = !client.call(trim).ok() && lacks_witnesses();
+    if (must_wait && !has_later_term(term))
+      cluster_.run_until("the trim to take effect",
+                         [&] { return cluster_.state().trims().before >= trim.before; });
     if (!must_wait) client.insist(trim);
     cluster_.run_for(any_scale(random_, 100ms, 5s));
     for (const Node* node : victims) node->boot();

@@ -8,6 +8,7 @@
 #include "sim/random_run/operator.h"
 #include "sim/random_run/quota_changes.h"
 #include "sim/random_run/ruined_segments.h"
+#include "sim/random_run/witness_faults.h"
 
 namespace metalog::sim {
 namespace {
@@ -76,6 +77,7 @@ ClusterOptions draw_cluster(Random& random) {
   }
   options.loops = random.chance(0.15) ? 2 : 1;
   options.shards = one_of<ShardId>(random, {1, 2, 2, 3, 3, 5});
+  if (options.seed / 1'048'576 % 10 == 0) shape_for_witnesses(options);
   options.engines = 2 + random.below(2);
   options.relays = one_of<size_t>(random, {0, 0, 0, 0, 1, 2, 2, 3});
   if (random.chance(0.04))
@@ -190,6 +192,7 @@ RunResult run_seed(const RunOptions& options) {
       refill_a_full_laggard(cluster, random);
     if (interrupts_moves && faults.damage().corrupt_loops().empty())
       interrupt_moves(cluster, workload, random);
+    if (Random own(shape.seed + 1); faults.damage().corrupt_loops().empty()) strain_witnesses(cluster, own);
     demand_progress(cluster, workload, faults.damage(), random);
   }
 

@@ -60,7 +60,10 @@ class SimDisk::OpenFile final : public File {
     return status;
   }
 
-  Status allocate(uint64_t size_bytes) override { return resize(std::max(size_bytes, inode_->size())); }
+  // As on XFS, a full disk refuses even what the file has.
+  Status allocate(uint64_t size_bytes) override {
+    return usable() && disk_.room_bytes() == 0 ? no_space() : resize(std::max(size_bytes, inode_->size()));
+  }
 
   Status discard_below(uint64_t offset) override {
     CHECK(offset > 0 && offset % kBlockBytes == 0);

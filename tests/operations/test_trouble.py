@@ -74,7 +74,8 @@ class Trouble(OperatorCase):
         eventually("records age", lambda: self.leaders_metric("retention_paused") == 0)
         self.stop(self.healthy_nodes()["storage0"], signal.SIGKILL)
         eventually("they don't", lambda: self.leaders_metric("retention_paused") == 1)
-        self.do("trim", "--before", "2")
+        # One witness is too few to confirm it.
+        eventually("the leader takes it", lambda: "can't confirm it" in self.refusal("trim", "--before", "2"))
         self.await_status("the trim shows", lambda status: status["trimmed_before"] == 2)
 
     def test_a_learner_is_no_part_of_a_majority(self) -> None:

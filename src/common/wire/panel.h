@@ -37,6 +37,9 @@ struct Kept {
   bool is_blank = false;  // It may have lost what it had synced before.
 };
 
+// In place of a Kept's end: the witness is in the middle of a slow write, and will answer when that ends.
+inline constexpr LogEnd kStillWriting{Term::max(), MetaIndex::max()};
+
 // From the candidate of an election by all. The witness first raises its era to this one.
 struct AskKept {
   static constexpr uint8_t kType = 126;

@@ -3,17 +3,18 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "common/actor/small_file.h"
 #include "server/storage/index/upkeep/job.h"
 #include "server/storage/trouble.h"
+#include "server/storage/witness_file.h"
 
 namespace metalog::storage {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
-// So a full disk stops no witness. Only large uncommitted cuts need more, and those need room for records
-// too.
-constexpr size_t kReservedBytes = 4 * kBlockBytes;
+// A leader that asks during a longer write is told to wait. Commands wait with it, and those that replace
+// this node must get through in the end if its disk never answers.
+constexpr Duration kSlowWrite = 50ms;
+constexpr Duration kEndlessWrite = 1min;
 // A full disk that copies on write refuses even to overwrite. An election may need that write, and a trim the
 // election, so this file then gives way.
 constexpr const char* kSpareFile = "witnessed-spare";
@@ -28,6 +29,8 @@ bool Keeper::receive(Address from, const Message& message) {
   if (role_of(from) != Role::kSequencer && role_of(from) != Role::kRelay) return false;
   if (const auto request = message.as<wire::Keep>()) {
     if (is_open() && !is_foreign(request->history)) keep(from, *request);
+    if (is_only_slow() && !is_foreign(request->history))
+      confirm({{from, request->leader}}, wire::kStillWriting, record_.is_blank);
   } else if (const auto ask = message.as<wire::AskKept>()) {
     askers_[from] = *ask;
     if (is_open() && !is_foreign(ask->history)) raise_era(ask->era);
@@ -36,6 +39,10 @@ bool Keeper::receive(Address from, const Message& message) {
   }
   is_needed_ = true;
   return true;
+}
+
+bool Keeper::is_only_slow() const {
+  return !has_failed_ && busy_since_ <= env_.now - kSlowWrite && busy_since_ > env_.now - kEndlessWrite;
 }
 
 // This disk was left out of a restore, or the sender's was.
@@ -95,11 +102,11 @@ void Keeper::follow(const State& state) {
 }
 
 Time Keeper::poll() {
-  if (!is_needed_ || is_busy_) return kNever;
+  if (!is_needed_ || busy_since_ != kNever) return kNever;
   if (env_.now < retry_at_) return retry_at_;
   if (!is_open()) {
     open();
-  } else if (is_changed_) {
+  } else if (is_changed_ || std::ranges::count(files_, nullptr) > 0) {
     write();
   } else {
     answer();
@@ -129,35 +136,36 @@ void Keeper::answer() {
 Result<Keeper::Opened> Keeper::open_files(Disk& disk, const FileFormat& format, bool may_give_up) {
   Opened opened;
   bool has_lost_one = false;
-  for (const char* name : kFiles) {
-    const Result<std::string> content = read_whole_file(disk, name);
-    if (!content && content.failure().error_number != ENOENT && !may_give_up) return content.failure();
-    has_lost_one |= !content;
-    Bytes bytes = content ? Bytes(*content) : Bytes();
-    Envelope envelope;
-    if (!take_envelope(bytes, envelope)) continue;
-    const Status is_ours = check_format(envelope.format, format, name);
-    if (!is_ours && !may_give_up) return is_ours.failure();
-    std::optional<Record> record = is_ours ? decode<Record>(envelope.content) : std::nullopt;
-    if (record && record->generation > opened.record.generation) opened.record = std::move(*record);
-  }
-  opened.record.is_blank |= has_lost_one;
-  for (size_t i = 0; i < kFiles.size(); ++i) {
-    const auto file = disk.open(kFiles[i], {.create = true, .direct = true});
-    if (!file) return file.failure();
-    if (Status status = (*file)->allocate(kReservedBytes); !status) return status.failure();
+  for (size_t place = 0; place < kFiles.size(); ++place) {
+    const char* name = kFiles[place];
+    const Result<WitnessFileContent> content = read_witness_file(disk, name, format);
+    if (!content) {
+      if (!may_give_up) return content.failure();
+      // If it could be read again, its generation would hide the next records.
+      if (Status status = disk.remove(name); !status) return status.failure();
+      has_lost_one = true;
+      continue;
+    }
+    for (const std::string& copy : content->copies) {
+      std::optional<Record> record = decode<Record>(copy);
+      if (record && record->generation > opened.record.generation) opened.record = std::move(*record);
+    }
+    has_lost_one |= content->is_lost;
+    if (content->is_lost) continue;
     // The last boot may have died before what it wrote was durable.
-    if (Status status = (*file)->sync(); !status) return status.failure();
-    opened.files[i] = *file;
+    auto file = open_witness_file(disk, name);
+    if (!file) return file.failure();
+    if (!content->has_bad_sector) opened.files[place] = std::move(*file);
   }
-  if (const auto spare = disk.open(kSpareFile, {.create = true}))
-    std::ignore = (*spare)->allocate(kReservedBytes);
+  // The file stays lost until a record that says so has taken its place.
+  opened.record.is_blank |= has_lost_one;
+  try_to_reserve(disk, kSpareFile);
   if (Status status = disk.sync_folder(); !status) return status.failure();
   return opened;
 }
 
 void Keeper::open() {
-  is_busy_ = true;
+  busy_since_ = env_.now;
   tag_index::start_job(
       env_.disk(),
       [&disk = env_.disk(), format = format_of(env_), may_give_up = is_registered_] {
@@ -169,21 +177,17 @@ void Keeper::open() {
         files_ = std::move(opened->files);
         record_ = std::move(opened->record);
         synced_ = encoded(record_);
-        // The next boot will find both files, and must still know that one was lost.
-        is_changed_ = record_.is_blank && record_.generation > 0;
       });
 }
 
 void Keeper::write() {
   ++record_.generation;
   std::string content = encoded(record_);
-  const std::string bytes = with_checksum({format_of(env_), content});
-  const size_t size_bytes = (bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-  if (size_bytes > memory_bytes_) memory_ = allocate_block_memory(memory_bytes_ = size_bytes);
-  std::memset(memory_.get() + bytes.copy(memory_.get(), size_bytes), 0, size_bytes - bytes.size());
+  std::string bytes = witness_file_bytes(format_of(env_), content);
+  const size_t place = record_.generation % kFiles.size();
   is_changed_ = false;
-  is_busy_ = true;
-  auto on_written = [this, content = std::move(content), leaders = std::exchange(leaders_, {}),
+  busy_since_ = env_.now;
+  auto on_written = [this, place, content = std::move(content), leaders = std::exchange(leaders_, {}),
                      end = record_.end, is_blank = record_.is_blank](const Status& status) mutable {
     finish(status);
     if (!status) {
@@ -191,21 +195,42 @@ void Keeper::write() {
       record_ = decode<Record>(synced_).value();
       has_followed_ = false;
       is_changed_ = true;
-      if (status.failure().error_number == ENOSPC)
-        env_.disk().start_job([&disk = env_.disk()] { std::ignore = disk.remove(kSpareFile); }, [] {});
+      if (status.failure().error_number != ENOSPC) return files_[place].reset();
+      env_.disk().start_job([&disk = env_.disk()] { std::ignore = disk.remove(kSpareFile); }, [] {});
       return;
     }
+    if (has_failed_) has_failed_ = end <= decode<Record>(synced_).value().end;
     synced_ = std::move(content);
     confirm(leaders, end, is_blank);
   };
-  files_[record_.generation % kFiles.size()]->start_durable_write(0, {memory_.get(), size_bytes},
-                                                                  std::move(on_written));
+  if (files_[place] == nullptr) return renew(place, std::move(bytes), std::move(on_written));
+  write_in_place(*files_[place], bytes, std::move(on_written));
+}
+
+void Keeper::write_in_place(File& file, Bytes bytes, File::Callback done) {
+  if (bytes.size() > memory_bytes_) memory_ = allocate_block_memory(memory_bytes_ = bytes.size());
+  bytes.copy(memory_.get(), bytes.size());
+  file.start_durable_write(0, {memory_.get(), bytes.size()}, std::move(done));
+}
+
+void Keeper::renew(size_t place, std::string bytes, File::Callback done) {
+  tag_index::start_job(
+      env_.disk(),
+      [&disk = env_.disk(), place, bytes = std::move(bytes)] {
+        return renew_witness_file(disk, kFiles[place], bytes);
+      },
+      [this, place, done = std::move(done)](Result<std::shared_ptr<File>> file) {
+        if (file) files_[place] = *file;
+        done(file ? Status() : file.failure());
+      });
 }
 
 void Keeper::finish(const Status& status) {
-  is_busy_ = false;
+  busy_since_ = kNever;
   note_outcome(env_, "witness the metalog", status, problem_);
-  if (!status) retry_at_ = env_.now + kRetryDelay;
+  if (status) return;
+  has_failed_ = true;
+  retry_at_ = env_.now + kRetryDelay;
 }
 
 }  // namespace metalog::storage

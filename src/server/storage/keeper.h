@@ -43,8 +43,11 @@ class Keeper {
     std::vector<std::string> entries;
   };
 
+  // One that is null must be made anew.
+  using Files = std::array<std::shared_ptr<File>, kFiles.size()>;
+
   struct Opened {
-    std::array<std::shared_ptr<File>, kFiles.size()> files;
+    Files files;
     Record record;
   };
 
@@ -52,7 +55,7 @@ class Keeper {
   using Leaders = boost::container::flat_map<Address, Address>;
 
   static Result<Opened> open_files(Disk& disk, const FileFormat& format, bool may_give_up);
-  bool is_open() const { return files_[0] != nullptr; }
+  bool is_open() const { return !synced_.empty(); }
   bool is_foreign(uint64_t history) const;
   void keep(Address way, const wire::Keep& keep);
   void raise_era(uint64_t era);
@@ -60,10 +63,13 @@ class Keeper {
   void confirm(const Leaders& leaders, const wire::LogEnd& end, bool is_blank);
   void open();
   void write();
+  void write_in_place(File& file, Bytes bytes, File::Callback done);
+  void renew(size_t place, std::string bytes, File::Callback done);
+  bool is_only_slow() const;
   void finish(const Status& status);
 
   Env& env_;
-  std::array<std::shared_ptr<File>, kFiles.size()> files_;
+  Files files_;
   Record record_;
   std::string synced_;  // The record as its newest file has it.
   BlockMemory memory_;
@@ -73,7 +79,8 @@ class Keeper {
   bool is_registered_ = false;
   bool has_followed_ = false;  // The record covers a State that names this boot.
   bool is_changed_ = false;
-  bool is_busy_ = false;
+  Time busy_since_ = kNever;
+  bool has_failed_ = false;  // And has kept no new entry since.
   Time retry_at_{};
   std::string problem_;
 

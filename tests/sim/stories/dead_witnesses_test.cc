@@ -48,15 +48,47 @@ class DeadWitnesses : public Story {
     return count;
   }
 
+  void expect_a_trim_to_take_effect_unconfirmed() {
+    Answer answer;
+    for (int i = 0; i < 20 && cluster.state().trims().before <= first; ++i)
+      answer = engine(0).call(Trim{first + 1}, 1s);
+    EXPECT_GT(cluster.state().trims().before, first);
+    EXPECT_EQ(answer.error, ErrorCode::kUnavailable);
+    EXPECT_TRUE(answer.maybe_applied);
+  }
+
   const SeqNum first;
 };
 
 TEST_F(DeadWitnesses, HoldNoCommandUpBehindTheirCut) {
   die_before_a_cut(cluster.hosts(Role::kStorage));
-  EXPECT_TRUE(engine(0).insist(Trim{first + 1}).ok());
+  expect_a_trim_to_take_effect_unconfirmed();
   EXPECT_EQ(cluster.state().tail(), first);
   for (Host* host : cluster.hosts(Role::kStorage)) host->boot();
   EXPECT_EQ(append(other_tag, "unordered"), first + 1);
+}
+
+TEST_F(DeadWitnesses, LeaveAQuotaUnconfirmedUntilTheyAreBack) {
+  for (Host* host : cluster.hosts(Role::kStorage)) host->power_loss();
+  cluster.run_for(1500ms);
+  const wire::QuotaCommand set{wire::Quota{"acme", 10}};
+  for (int i = 0; i < 2; ++i) {
+    const Answer answer = engine(0).call(set, 2s);
+    EXPECT_TRUE(answer.maybe_applied);
+    EXPECT_THAT(answer.text, testing::HasSubstr("can't confirm it"));
+  }
+  EXPECT_THAT(engine(0).insist(wire::QuotaCommand{}).text, testing::HasSubstr("acme"));
+  for (Host* host : cluster.hosts(Role::kStorage)) host->boot();
+  EXPECT_TRUE(engine(0).insist(set).ok());
+}
+
+TEST_F(DeadWitnesses, LeaveAnErasureUnconfirmedThoughItsShardAnswers) {
+  const size_t stall = cluster.drop({.types = {wire::Keep::kType}});
+  cluster.run_for(1500ms);
+  const wire::EraseCommand erase{other_tag, first};
+  EXPECT_FALSE(engine(0).call(erase, 3s).ok());
+  network().remove_filter(stall);
+  engine(0).erase_and_wait(erase);
 }
 
 TEST_F(DeadWitnesses, AreExcusedFromACutThatTheNextLeaderInherits) {
@@ -65,14 +97,14 @@ TEST_F(DeadWitnesses, AreExcusedFromACutThatTheNextLeaderInherits) {
   cluster.run_for(10ms);
   leader.restart();
   EXPECT_EQ(excuse_as_told(), 2U);
-  EXPECT_TRUE(engine(0).insist(Trim{first + 1}).ok());
+  expect_a_trim_to_take_effect_unconfirmed();
 }
 
 TEST_F(DeadWitnesses, HoldUpAChangeOfTheSequencersAndNoOtherCommand) {
   const wire::AddCommand add{cluster.add_node(Role::kSequencer).member};
   for (Host* host : cluster.hosts(Role::kStorage)) host->power_loss();
   for (int i = 0; i < 100; ++i, cluster.run_for(50ms)) engine(0).call(add, 100ms);
-  EXPECT_TRUE(engine(0).insist(Trim{first + 1}).ok());
+  expect_a_trim_to_take_effect_unconfirmed();
   EXPECT_EQ(cluster.state().member_at(add.member.address()), nullptr);
   for (Host* host : cluster.hosts(Role::kStorage)) host->boot();
   carry_out(cluster, add);

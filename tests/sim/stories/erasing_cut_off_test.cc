@@ -1,6 +1,7 @@
 // A read with `upto` gives no data whose erasure has returned, wherever its engine is cut off.
 #include "common/wire/feed.h"
 #include "sim/stories/story.h"
+#include "sim/stories/witnessing.h"
 
 namespace metalog::sim {
 namespace {
@@ -47,9 +48,12 @@ TEST_F(ErasingCutOff, AnEngineWithOneReplicaRefuses) {
 
 TEST_F(ErasingCutOff, AnEngineHearsOfItFromTheOneReplicaThatHasIt) {
   make_primary(0, cluster.storage(2));
-  network().partition({&engine(0).host(), &cluster.storage(0).host(), &cluster.storage(1).host()},
-                      cluster.hosts(Role::kSequencer));
+  const std::vector<Host*> cut_off{&cluster.storage(0).host(), &cluster.storage(1).host()};
+  network().partition({&engine(0).host()}, cluster.hosts(Role::kSequencer));
+  drop_but_for_witnessing(cluster, {.from = cluster.hosts(Role::kSequencer), .to = cut_off});
+  drop_but_for_witnessing(cluster, {.from = cut_off, .to = cluster.hosts(Role::kSequencer)});
   erase();
+  network().partition(cut_off, cluster.hosts(Role::kSequencer));
   expect_refusals();
   cluster.storage(2).restart();
   network().partition({&cluster.storage(2).host()}, cluster.hosts(Role::kSequencer));

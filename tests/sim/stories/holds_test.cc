@@ -1,6 +1,7 @@
 // A held tag keeps its records, numbers, request IDs and conditions, whatever is trimmed.
 #include "common/wire/feed.h"
 #include "sim/stories/story.h"
+#include "sim/stories/witnessing.h"
 
 namespace metalog::sim {
 namespace {
@@ -470,7 +471,8 @@ TEST_F(Holding, AHoldDoesNotTakeATagForForgottenWhileItsKeptRecordIsAnOpenLink) 
 TEST_F(Holding, AReplicaThatMissedATrimDoesNotVouchForADuplicate) {
   const SeqNum first = append(tag, "charge");
   cluster.settle();
-  cluster.drop({.from = cluster.hosts(Role::kSequencer), .to = cluster.hosts(Role::kStorage)});
+  drop_but_for_witnessing(cluster,
+                          {.from = cluster.hosts(Role::kSequencer), .to = cluster.hosts(Role::kStorage)});
   trim(first + 1);
   Append call = append_of(tag, "charge");
   call.since = SeqNum(1);

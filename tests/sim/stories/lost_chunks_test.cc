@@ -1,8 +1,10 @@
 // Every sequencer loses its newest chunks. The witnesses give them back, so every acknowledged number is
 // kept.
+#include "common/actor/file_format.h"
 #include "common/wire/witness.h"
 #include "server/sequencer/raft/messages.h"
 #include "sim/cluster/excuse.h"
+#include "sim/random_run/witness_faults.h"
 #include "sim/stories/story.h"
 #include "sim/stories/witnessing.h"
 
@@ -211,6 +213,42 @@ TEST_F(LostChunks, AreNotJudgedByWitnessesThatCannotReadTheirFiles) {
   expect_every_number_to_be_kept();
 }
 
+class LostChunksAndADamagedWitness : public LostChunks {
+ protected:
+  // Of the two witnesses that have the last cut, one is damaged and the other is late.
+  void lose_chunks_and_damage(const std::function<void(SimDisk&, const std::string& file)>& damage) {
+    const size_t stall = stall_witnesses(cluster.storage(0).loops);
+    acknowledge(tag, "last");
+    network().remove_filter(stall);
+    cluster.storage(1).power_loss();
+    SimDisk& disk = cluster.storage(1).disk();
+    damage(disk, generation_of(disk, "witnessed-0") > generation_of(disk, "witnessed-1") ? "witnessed-0"
+                                                                                         : "witnessed-1");
+    lose_chunks_and_power(cluster.storage(2).loops);
+  }
+
+ private:
+  static uint64_t generation_of(const SimDisk& disk, const std::string& file) {
+    std::string front(kBlockBytes, '\0');
+    disk.folder().find(file)->read(0, front);
+    return decode<uint64_t>(Bytes(front).substr(encoded_size(Envelope()), sizeof(uint64_t))).value();
+  }
+};
+
+TEST_F(LostChunksAndADamagedWitness, AreMendedByTheSecondCopyInItsFile) {
+  lose_chunks_and_damage([](SimDisk& disk, const std::string& file) { disk.flip_bit(file, 60); });
+  expect_every_number_to_be_kept();
+}
+
+TEST_F(LostChunksAndADamagedWitness, AreNotJudgedByItsOlderFile) {
+  lose_chunks_and_damage([](SimDisk& disk, const std::string& file) {
+    for (uint64_t at = 0; at < disk.folder().find(file)->size(); at += kBlockBytes) disk.flip_bit(file, at);
+  });
+  expect_no_service("member excuse store2");
+  cluster.storage(2).boot();
+  expect_every_number_to_be_kept();
+}
+
 TEST_F(LostChunks, AreMendedTwiceOverWithNoTermUsedAgain) {
   std::map<Host*, Folder> old;
   for (Host* host : cluster.hosts(Role::kSequencer)) old[host] = host->disk().backup();
@@ -258,6 +296,10 @@ TEST_F(LostChunks, TakeNoAcknowledgedCommandWithThem) {
   trim(SeqNum(2));
   lose_chunks_and_power();
   EXPECT_EQ(engine(0).call(Read{.tag = other_tag}, 5s).error, ErrorCode::kTrimmed);
+}
+
+TEST_F(LostChunks, NorOneThatCameWhileNoWitnessAnswered) {
+  lose_a_trim(cluster, cluster.hosts(Role::kStorage));
 }
 
 TEST_F(LostChunks, StopTheClusterIfTheyAreMoreThanWitnessesKeep) {

@@ -152,7 +152,8 @@ TEST_F(LostFilesOfNoCheckpoint, CostNoneOfTheLaterBatchesThatAPeerHasLost) {
 TEST_F(LostFilesOfNoCheckpoint, CostNoLaterBatchesThoughThePeerHasTrimmedThem) {
   hosts[0]->crash();
   hosts[0]->disk().set_aside(segment_with_own_mark(0, hosts[0]->disk().folder()));
-  trim(kept[2]);
+  engine(0).call(Trim{kept[2]});  // One witness is too few to confirm it.
+  ASSERT_EQ(cluster.state().trims().before, kept[2]);
   cluster.run_for(17s);
   hosts[1]->crash();
   corrupt(cluster.storage(1), mark(2));

@@ -30,6 +30,13 @@ bool manages_cluster(const wire::Command& command) {
          std::holds_alternative<wire::FinalizeCommand>(command);
 }
 
+// A change of members isn't among them, since it is the way out when the witnesses are dead.
+template <class Command>
+bool is_confirmed_by_witnesses(const Command& command) {
+  if constexpr (std::is_same_v<Command, wire::QuotaCommand>) return command.quota.has_value();
+  return std::is_same_v<Command, wire::TrimCommand> || std::is_same_v<Command, wire::FinalizeCommand>;
+}
+
 bool is_carried_out(const State& state, const wire::TrimCommand& command) {
   const Trims& trims = state.trims();
   return command.before <= (command.forget ? std::max(trims.forgotten_before(), SeqNum(1)) : trims.before);
@@ -132,7 +139,8 @@ void Admin::serve(const wire::Commander& commander, const Command& command) {
   if (std::is_same_v<Command, wire::StatusCommand>) return send(from, token, answer);
   // Only a commit shows that the answer doesn't come from a leader that has been deposed.
   if (raft_.tip().index() == before) raft_.propose(entry::TermStart{});
-  waiting_.push_back({from, token, raft_.tip().index(), std::move(answer)});
+  const bool needs_witnesses = !answer.error && is_confirmed_by_witnesses(command);
+  waiting_.push_back({from, token, raft_.tip().index(), std::move(answer), needs_witnesses});
 }
 
 void Admin::poll() {
@@ -143,7 +151,14 @@ void Admin::poll() {
     for (const auto& [commander, command] : std::exchange(forgetting_, {})) serve(commander, command);
   }
   for (; !waiting_.empty() && waiting_.front().index <= raft_.log().commit(); waiting_.pop_front()) {
-    send(waiting_.front().to, waiting_.front().token, waiting_.front().answer);
+    Waiting& next = waiting_.front();
+    if (next.needs_witnesses && !raft_.panel().has_witnessed(next.index)) {
+      const std::string obstacle = raft_.panel().obstacle();
+      if (obstacle.empty()) break;
+      next.answer = {.error = wire::ErrorCode::kUnavailable,
+                     .result = "the leader has taken the command, but can't confirm it, since " + obstacle};
+    }
+    send(next.to, next.token, next.answer);
     if (std::exchange(resign_, false)) raft_.resign();
   }
 }

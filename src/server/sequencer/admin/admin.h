@@ -29,7 +29,7 @@ class Admin {
   void update(const Member& member) { run(wire::AddCommand{member}); }
   // Raises it to the second, if it may. An operator decides on any later one.
   void leave_first_version();
-  // Sends the answers whose entries have been committed.
+  // Sends the answers whose entries have been committed, and witnessed if they confirm a command.
   void poll();
 
  private:
@@ -43,6 +43,7 @@ class Admin {
     uint64_t token = 0;
     MetaIndex index;
     Answer answer;
+    bool needs_witnesses = false;
   };
 
   static Answer refusal(std::string why) {

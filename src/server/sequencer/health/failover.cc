@@ -23,6 +23,8 @@ constexpr size_t kMostSpreadMoves = 8;
 constexpr Duration kSteady = 2s;
 constexpr Duration kMaxProbation = 64s;
 constexpr Duration kMemoryOfMisses = 60s;
+// A new epoch and its first append take about half as many writes in a row.
+constexpr int kSlowWritesWithoutProgress = 8;
 constexpr Duration kWaitForWarm = 40ms;
 // A shard that is only paused for a moment keeps its pending entries.
 constexpr Duration kLongestWithoutQuorum = 3s;
@@ -47,7 +49,7 @@ bool Failover::nothing_new() const {
          });
 }
 
-entry::ShardChanges Failover::review(MetaIndex commit) {
+entry::ShardChanges Failover::review(MetaIndex commit, Duration slow_write) {
   if (nothing_new()) return {};
   // No shard was waiting in the reviews that were skipped.
   if (restful_) {
@@ -65,8 +67,12 @@ entry::ShardChanges Failover::review(MetaIndex commit) {
   entry::ShardChanges entry;
   for (ShardId id = 0; id < tip_.shard_count(); ++id) {
     watch(id, commit);
-    const Fault fault = diagnose(id);
+    Fault fault = diagnose(id);
     restful_ &= fault == Fault::kNone;
+    // If all disks are slow, each primary in turn would look faulty, and each failover take more slow writes.
+    if (clock_.now() - watches_[id].moving < kSlowWritesWithoutProgress * slow_write &&
+        may_be_slow_writes(id, fault))
+      fault = Fault::kNone;
     std::optional<entry::Boot> primary = fault == Fault::kNone ? std::nullopt : remedy(id, fault);
     if (!primary) primary = end_hopeless_epoch(id);
     if (primary) move_primary(id, *primary, entry);
@@ -177,6 +183,14 @@ Failover::Fault Failover::diagnose(ShardId shard) const {
   const bool slow =
       !watch.heavy && progress_.delays().count_quicker(state.primary, state.replicas) > tip_.f();
   return slow ? Fault::kSlow : Fault::kNone;
+}
+
+bool Failover::may_be_slow_writes(ShardId shard, Fault fault) const {
+  if (fault != Fault::kUnfit)
+    return fault == Fault::kSlowDisk || fault == Fault::kStalled || fault == Fault::kSlow;
+  // A loop whose disk hangs reports damage too.
+  const Address primary = tip_.shard(shard).primary;
+  return progress_.grade(shard, primary).damaged && !progress_.loop(primary).leaving;
 }
 
 // When the other replicas trail too, all are overloaded. A failover would bring every pending append again,

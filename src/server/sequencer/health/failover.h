@@ -15,7 +15,8 @@ class Failover {
   Failover(Env& env, const AwakeClock& clock, const State& tip, const Progress& progress);
 
   // The epochs to start now, in the entry that follows `tip`.
-  entry::ShardChanges review(MetaIndex commit);
+  // `slow_write` is how long even the quickest disks take, or zero if that is short.
+  entry::ShardChanges review(MetaIndex commit, Duration slow_write);
   // The best of these replicas that has reported, in its present boot, that it holds the ordered length.
   std::optional<entry::Boot> choose(ShardId shard, std::span<const Address> among) const;
   // How many primaries it has replaced because they failed.
@@ -63,6 +64,7 @@ class Failover {
   void watch(ShardId shard, MetaIndex commit);
   std::optional<entry::Boot> end_hopeless_epoch(ShardId shard);
   Fault diagnose(ShardId shard) const;
+  bool may_be_slow_writes(ShardId shard, Fault fault) const;
   Duration allowance_for_load(const ShardState& shard) const;
   bool is_only_behind(ShardId shard, Fault fault) const;
   bool has_enough_primaries(ShardId shard, Address replica) const;

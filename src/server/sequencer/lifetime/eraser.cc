@@ -92,7 +92,8 @@ void Eraser::poll() {
   if (may_propose) propose(behind);
 }
 
-// Whether a replica has applied all that are committed. An engine that gets no barrier learns of them there.
+// Whether all that are committed are witnessed, and a replica has applied them. An engine that gets no
+// barrier learns of them there.
 bool Eraser::have_erasures_spread() {
   const State& committed = raft_.log().committed();
   const uint64_t count = committed.erasures().count();
@@ -106,7 +107,7 @@ bool Eraser::have_erasures_spread() {
       followed_at_ = raft_.tip().index();
     }
   }
-  if (raft_.log().commit() < followed_at_) return false;
+  if (raft_.log().commit() < followed_at_ || !raft_.panel().has_witnessed(spreading_at_)) return false;
   for (ShardId id = 0; id < committed.shard_count(); ++id) {
     const ShardState& shard = committed.shard(id);
     for (const Address replica : shard.replicas) {

@@ -3,6 +3,7 @@
 
 #include "common/base/backoff.h"
 #include "server/sequencer/lifetime/object_terms.h"
+#include "server/sequencer/raft/panel_choice.h"
 #include "server/sequencer/raft/raft.h"
 
 namespace metalog::raft {
@@ -72,7 +73,7 @@ void Raft::step_office() {
   if (durable >= office_->first) commit_witnessed(durable);
   if (serving()) review_panel();
   // Another sequencer may reach them. If none does, it can at least take commands.
-  if (panel().is_blocked_for(patience_with_witnesses())) {
+  if (panel().is_blocked_for(patience_with_witnesses()) && !panel().answers()) {
     env_.log(Severity::kWarning,
              text("steps down in term ", log_.term(), ": too few witnesses answer and sync"));
     if (serving() || !resign()) step_down(Address{});
@@ -111,7 +112,7 @@ void Raft::review_panel() {
   if (const std::optional<entry::SetWitnesses> better = office_->panel.review(tip())) propose(*better);
 }
 
-// Witnesses that are only very slow must not lose every cut to a retraction.
+// Witnesses whose answers are only very late must not lose every cut to a retraction.
 Duration Raft::patience_with_witnesses() const {
   const bool is_in_a_row = clock_.now() - retracted_at_ < kRetractionsRememberedFor;
   return doubled(kWitnessTimeout, is_in_a_row ? retractions_ : 0, kMostDoublings);

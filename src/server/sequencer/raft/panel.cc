@@ -4,11 +4,10 @@
 #include <boost/algorithm/string/join.hpp>
 #include <boost/container/small_vector.hpp>
 
+#include "server/sequencer/raft/panel_choice.h"
+
 namespace metalog::raft {
 namespace {
-
-constexpr size_t kMostNodes = 9;
-constexpr size_t kMostSets = 9;
 
 constexpr Duration kReviewInterval = 50ms;
 constexpr Duration kShareInterval = 50ms;
@@ -17,6 +16,10 @@ constexpr Duration kSilence = 1s;
 // The quickest set gets at least this long before all are asked.
 constexpr Duration kLeastPatience = 3ms;
 constexpr Duration kFirstAnswersWithin = 150ms;
+constexpr Duration kSlowWrite = 300ms;
+constexpr Duration kMemoryOfWrites = 10s;
+// A disk hangs if it finishes no write while each of the quickest set finishes so many.
+constexpr uint64_t kWritesBesideAHungOne = 8;
 
 std::set<Address> sequencers_among(const std::vector<Member>& members) {
   std::set<Address> sequencers;
@@ -26,55 +29,7 @@ std::set<Address> sequencers_among(const std::vector<Member>& members) {
   return sequencers;
 }
 
-Address node_of(Address loop) { return with_loop(loop, 0); }
-
-// While a replica moves, a shard has one too many. A witness needs no copy, so even a newcomer is better
-// than a replica that is down.
-WitnessSet set_of(const State& state, const ShardState& shard, const std::function<bool(Address)>& is_up) {
-  WitnessSet set = shard.replicas;
-  std::ranges::stable_sort(set, {},
-                           [&](Address loop) { return std::pair(!is_up(loop), shard.is_newcomer(loop)); });
-  set.resize(std::min(set.size(), full_replica_count(state.f())));
-  std::ranges::sort(set);
-  return set;
-}
-
-WitnessSet usual_set_of(const State& state, const ShardState& shard) {
-  return set_of(state, shard, [](Address /*loop*/) { return true; });
-}
-
-// A few, on few nodes in all. Those that share no node come first.
-std::vector<ShardId> shards_for_panel(const State& state) {
-  std::vector<ShardId> shards;
-  std::set<std::set<Address>> groups;
-  std::set<Address> nodes;
-  for (const bool only_apart : {true, false}) {
-    for (ShardId id = 0; id < state.shard_count() && shards.size() < kMostSets; ++id) {
-      std::set<Address> group;
-      for (const Address loop : usual_set_of(state, state.shard(id))) group.insert(node_of(loop));
-      const size_t added = std::ranges::count_if(group, [&](Address node) { return !nodes.contains(node); });
-      const bool fits = shards.empty() || nodes.size() + added <= kMostNodes;
-      if (!fits || (only_apart && added < group.size()) || !groups.insert(group).second) continue;
-      nodes.merge(group);
-      shards.push_back(id);
-    }
-  }
-  return shards;
-}
-
-void drop_repeats(std::vector<WitnessSet>& sets) {
-  std::ranges::sort(sets);
-  sets.erase(std::unique(sets.begin(), sets.end()), sets.end());
-}
-
 }  // namespace
-
-entry::SetWitnesses plan_panel(const State& state) {
-  entry::SetWitnesses plan;
-  for (const ShardId id : shards_for_panel(state)) plan.sets.push_back(usual_set_of(state, state.shard(id)));
-  drop_repeats(plan.sets);
-  return plan;
-}
 
 const Panel::Witness& Panel::witness_at(Address loop) const {
   static const Witness kUnasked;
@@ -108,6 +63,21 @@ bool Panel::answers() const {
   return find_quorum([this](const Witness& witness) { return is_heard(witness); }).has_value();
 }
 
+Duration Panel::slow_write() const {
+  const Time now = clock_.now();
+  const auto took = [&](const Witness& witness) {
+    const Duration last = now - witness.wrote_at < kMemoryOfWrites ? witness.last_write : 0s;
+    return std::max(last, now - std::min(witness.writing_since, now));
+  };
+  if (!answers() || find_quorum([&](const Witness& one) { return is_heard(one) && took(one) < kSlowWrite; }))
+    return {};
+  Duration least = Duration::max();
+  for (const auto& [loop, witness] : witnesses_) {
+    if (is_heard(witness) && took(witness) >= kSlowWrite) least = std::min(least, took(witness));
+  }
+  return least;
+}
+
 bool Panel::needs_witnesses(Bytes entry) const {
   if (is_cut(entry) || names_witnesses(entry)) return true;
   const std::optional<Entry> decoded = decode_entry(entry);
@@ -130,6 +100,10 @@ bool Panel::allows_next(MetaIndex first) {
   const bool waits = !quorum && (needs_witnesses(log_.at(next)) || answers());
   waits_since_ = waits ? std::min(waits_since_, clock_.now()) : kNever;
   return !waits;
+}
+
+bool Panel::has_witnessed(MetaIndex entry) const {
+  return find_quorum([&](const Witness& witness) { return witness.kept >= entry; }).has_value();
 }
 
 bool Panel::is_blocked_for(Duration duration) const {
@@ -195,6 +169,7 @@ Time Panel::send_to(Address loop, Witness& witness, MetaIndex last) {
   const bool is_due = clock_.now() >= witness.ask_at;
   // One that has let a repeat go by gets only repeats, so a paused one has no backlog.
   if (!is_due && (last <= witness.sent || witness.repeats > 1)) return witness.ask_at;
+  witness.first_asked_at = std::min(witness.first_asked_at, clock_.now());
   if (is_due || witness.sent == MetaIndex()) {
     if (const Member* member = log_.committed().member_at(loop)) env_.introduce(*member);
   }
@@ -232,11 +207,29 @@ void Panel::note_relay(Address loop, Address relay) {
 void Panel::on_answer(Address from, const wire::Kept& kept) {
   const Address loop = kept.witness;
   const auto found = witnesses_.find(loop);
-  if (found == witnesses_.end() || kept.end > wire::LogEnd{log_.term(), log_.last()}) return;
+  if (found == witnesses_.end()) return;
   Witness& witness = found->second;
+  if (kept.end == wire::kStillWriting) {
+    if (witness.writing_since == kNever) {
+      witness.writing_since = clock_.now();
+      witness.writes_before = quick_writes_;
+    }
+    witness.repeats = std::min(witness.repeats, 1U);
+    witness.ask_at = clock_.now() + kPingInterval;
+    witness.silent_at = clock_.now() + kSilence;
+    witness.is_blank = kept.is_blank;
+    return;
+  }
+  if (kept.end > wire::LogEnd{log_.term(), log_.last()}) return;
+  const Time writing_since = std::exchange(witness.writing_since, kNever);
   const bool has_more = kept.end.term == log_.term() && kept.end.index > witness.kept;
   if (has_more || from == loop) witness.needs_relay = from != loop;
-  if (has_more) witness.kept = kept.end.index;
+  if (has_more) {
+    witness.kept = kept.end.index;
+    witness.last_write = clock_.now() - std::min(writing_since, clock_.now());
+    witness.wrote_at = clock_.now();
+  }
+  if (has_more && quickest_ < sets().size()) quick_writes_ += std::ranges::count(sets()[quickest_], loop);
   if (!has_more && witness.kept < witness.sent) return;
   witness.owes_answer = witness.kept < witness.sent;
   witness.repeats = 0;
@@ -245,33 +238,63 @@ void Panel::on_answer(Address from, const wire::Kept& kept) {
   witness.is_blank = kept.is_blank;
 }
 
-// A set that doesn't answer leaves the panel, or an election by all would wait for it.
+bool Panel::is_up(const Witness& witness) const {
+  const bool hangs = witness.writing_since < clock_.now() - kSilence &&
+                     quick_writes_ - witness.writes_before >
+                         kWritesBesideAHungOne * full_replica_count(log_.committed().f());
+  return is_heard(witness) && !hangs;
+}
+
+bool Panel::may_be_up(const Witness& witness) const {
+  return is_up(witness) || witness.first_asked_at > clock_.now() - kSilence;
+}
+
+bool Panel::is_fit(const WitnessSet& set, const Counts& is_up) const {
+  const size_t f = log_.committed().f();
+  const size_t fit = std::ranges::count_if(
+      set, [&](Address loop) { return is_up(witness_at(loop)) && !witness_at(loop).is_blank; });
+  return fit >= std::max(witnesses_to_write(set, f), witnesses_to_hear(set, f));
+}
+
+// Besides those that are named or chosen, it goes on asking those that have failed, to notice their return.
+void Panel::ask_only_the_needed() {
+  std::set<Address> asked;
+  for (const WitnessSet& set : sets()) asked.insert(set.begin(), set.end());
+  for (const WitnessSet& set : chosen_) asked.insert(set.begin(), set.end());
+  std::erase_if(witnesses_, [&](const auto& item) {
+    const bool has_failed = !may_be_up(item.second) || item.second.is_blank;
+    return !asked.contains(item.first) && !(has_failed && log_.committed().member_at(item.first) != nullptr);
+  });
+  for (const Address loop : asked) witnesses_.try_emplace(loop);
+}
+
+// A set that doesn't answer leaves the panel, or an election by all would wait for it. But a panel of one set
+// would stop every shard with that set, even those that have come back, so a second one stays.
 std::optional<entry::SetWitnesses> Panel::review(const State& tip) {
   if (clock_.now() < review_at_ || tip.panel().sets != sets()) return std::nullopt;
   review_at_ = clock_.now() + kReviewInterval;
-  std::set<Address> named;
-  for (const WitnessSet& set : sets()) named.insert(set.begin(), set.end());
-  const auto is_up = [&](Address loop) {
-    return is_heard(witness_at(loop)) || (clock_.now() < began_ + kSilence && named.contains(loop));
-  };
-  const auto is_unfit = [&](const WitnessSet& set) {
-    const size_t fit =
-        std::ranges::count_if(set, [&](Address loop) { return is_up(loop) && !witness_at(loop).is_blank; });
-    return fit < std::max(witnesses_to_write(set, tip.f()), witnesses_to_hear(set, tip.f()));
-  };
+  const std::vector<WitnessSet> of_shards =
+      sets_of_shards(tip, [this](Address loop) { return may_be_up(witness_at(loop)); });
+  std::vector<WitnessSet> candidates;
+  std::ranges::copy_if(of_shards, std::back_inserter(candidates), [this](const WitnessSet& set) {
+    return is_fit(set, std::bind_front(&Panel::may_be_up, this));
+  });
+  if (candidates != candidates_) chosen_ = choose_sets(tip, candidates_ = std::move(candidates));
+  ask_only_the_needed();
 
-  entry::SetWitnesses wanted;
-  std::set<Address> asked = named;
-  for (const ShardId id : shards_for_panel(tip)) {
-    wanted.sets.push_back(set_of(tip, tip.shard(id), is_up));
-    asked.insert(tip.shard(id).replicas.begin(), tip.shard(id).replicas.end());
+  const auto has_answered = [this](const WitnessSet& set) {
+    return is_fit(set, std::bind_front(&Panel::is_up, this));
+  };
+  if (chosen_.empty() || !std::ranges::all_of(chosen_, has_answered) || !answers()) return std::nullopt;
+  entry::SetWitnesses wanted{chosen_};
+  if (chosen_.size() == 1) {
+    std::vector<WitnessSet> staying = chosen_;
+    std::ranges::copy_if(sets(), std::back_inserter(staying), [&](const WitnessSet& set) {
+      return set != chosen_.front() && std::ranges::count(of_shards, set) > 0;
+    });
+    wanted.sets = choose_sets(tip, std::move(staying));
   }
-  std::erase_if(witnesses_, [&](const auto& item) { return !asked.contains(item.first); });
-  for (const Address loop : asked) witnesses_.try_emplace(loop);
-  std::erase_if(wanted.sets, is_unfit);
-  drop_repeats(wanted.sets);
-  if (wanted.sets.empty() || wanted.sets == sets() || !answers()) return std::nullopt;
-  return wanted;
+  return wanted.sets == sets() ? std::nullopt : std::optional(std::move(wanted));
 }
 
 }  // namespace metalog::raft

@@ -7,7 +7,9 @@
 // of every set, and takes the newest log that they keep: see inquiry.h. The two always meet, so no timer
 // bears on this.
 //
-// Other entries wait in the same way while a set answers. If none does, an operator needs them most.
+// Other entries wait in the same way while a set answers. If none does, an operator needs them most. So they
+// are committed, but a command is confirmed only once a set has it. A witness answers even while it writes,
+// so a slow disk isn't taken for a dead one.
 #pragma once
 
 #include <functional>
@@ -20,9 +22,6 @@
 
 namespace metalog::raft {
 
-// For a metalog whose storage nodes haven't been heard yet.
-entry::SetWitnesses plan_panel(const State& state);
-
 // The leader's side, for one term.
 class Panel {
  public:
@@ -34,10 +33,15 @@ class Panel {
   bool needs_witnesses(const entry::Membership& membership) const;
   // Whether the entry after the commit index may be committed. `first` is this term's first entry.
   bool allows_next(MetaIndex first);
+  // Whether this committed entry would outlast its loss on every sequencer. It is no earlier than the term's
+  // first.
+  bool has_witnessed(MetaIndex entry) const;
   // Whether the next entry has waited so long for its witnesses, and it or a later one can't do without them.
   bool is_blocked_for(Duration duration) const;
   // Whether enough witnesses have lately answered for a cut to be committed.
   bool answers() const;
+  // If no set writes quickly, how long a write takes on the best of the slow witnesses. Otherwise zero.
+  Duration slow_write() const;
   // Why they haven't, for a person. Empty if they have, or if it is too soon to tell.
   std::string obstacle() const;
 
@@ -57,6 +61,11 @@ class Panel {
     unsigned repeats = 0;
     Time ask_at{};
     Time silent_at{};  // Unless it answers again.
+    Time first_asked_at = kNever;
+    Time writing_since = kNever;  // It has said that a write is slow,
+    uint64_t writes_before = 0;   // when `quick_writes_` was this.
+    Duration last_write{};        // About how long the last one took, if it was slow,
+    Time wrote_at{};              // and when it ended.
     bool is_blank = false;
     Address relay{};           // Repeats go this way too,
     bool needs_relay = false;  // and everything, while only that way answers.
@@ -67,6 +76,11 @@ class Panel {
   const std::vector<WitnessSet>& sets() const { return log_.committed().panel().sets; }
   const Witness& witness_at(Address loop) const;
   bool is_heard(const Witness& witness) const { return clock_.now() < witness.silent_at; }
+  // It is heard, and its disk doesn't hang while others work.
+  bool is_up(const Witness& witness) const;
+  // That, or it has had too little time to answer.
+  bool may_be_up(const Witness& witness) const;
+  bool is_fit(const WitnessSet& set, const Counts& is_up) const;
   bool needs_witnesses(Bytes entry) const;
   bool is_awaited(Address loop) const;
   bool is_filled(const WitnessSet& set, const Counts& counts) const;
@@ -74,6 +88,7 @@ class Panel {
   std::optional<size_t> find_quorum(const Counts& counts) const;
   Duration patience() const;
   Time send_to(Address loop, Witness& witness, MetaIndex last);
+  void ask_only_the_needed();
 
   Env& env_;
   const AwakeClock& clock_;
@@ -85,7 +100,10 @@ class Panel {
   MetaIndex shared_;                      // and the others those up to this one.
   Time share_at_{};
   Time waits_since_ = kNever;  // The next entry lacks only its witnesses.
+  uint64_t quick_writes_ = 0;  // Those that the quickest set's witnesses have finished.
   Time review_at_{};
+  std::vector<WitnessSet> candidates_;  // At the last review,
+  std::vector<WitnessSet> chosen_;      // and the best of them.
 };
 
 }  // namespace metalog::raft
