@@ -93,6 +93,7 @@ class Standby(OperatorCase):
 
     def test_a_lost_cluster_takes_force(self) -> None:
         other = self.scratch / "other"
+        self.do("functions", "register", "order/", "http://127.0.0.1:1")
         standby = self.stand_by(other, *SMALL)
         self.await_a_record_at(other)
         for node in self.cluster.nodes():
@@ -100,6 +101,15 @@ class Standby(OperatorCase):
         self.assertIn("add --force", self.at(other, "promote", self.place, "--timeout=1").stderr)
         self.assertRegex(self.promote(other, standby, "--force"), r"through record \d+, as of 2")
         self.assertIn("Park Row", self.do_at(other, "read", "ann"))
+        eventually("the pause shows", lambda: "A restore has paused 1 of" in self.do_at(other, "status"))
+        self.do_at(other, "functions", "resume")
+        eventually(
+            "the pause has ended",
+            lambda: (
+                (json.loads(self.do_at(other, "status", "--json"))["workflows"] or {}).get("paused_functions")
+                == []
+            ),
+        )
 
         self.at(self.cluster.dir, "up", "--timeout=1")
         eventually(

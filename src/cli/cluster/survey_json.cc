@@ -38,11 +38,9 @@ Json json_of(const NodeSurvey& node) {
 }
 
 Json json_of(const dispatcher::Overview& overview) {
-  return {{"running", overview.counts.running},
-          {"waiting", overview.counts.waiting},
-          {"retrying", overview.counts.retrying},
-          {"dispatchers", overview.dispatchers},
-          {"time", overview.time_ms}};
+  return {{"running", overview.counts.running},   {"waiting", overview.counts.waiting},
+          {"retrying", overview.counts.retrying}, {"dispatchers", overview.dispatchers},
+          {"paused_functions", overview.paused},  {"time", overview.time_ms}};
 }
 
 Json json_of(const wire::ShardStatus& shard) {

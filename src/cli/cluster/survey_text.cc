@@ -76,9 +76,14 @@ std::string line_of(const dispatcher::Overview& overview) {
   const uint64_t age_ms = std::max(unix_time_ms(), overview.time_ms) - overview.time_ms;
   const bool is_overdue = age_ms > kFreshMs && overview.due_ms < unix_time_ms() - kFreshMs;
   const auto [running, waiting, retrying] = overview.counts;
-  return text("Workflows: ", running, " running, ", waiting, " waiting, ", retrying,
-              " retrying, dispatched by ", boost::join(overview.dispatchers, ", "),
-              is_overdue ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n");
+  return text(
+      "Workflows: ", running, " running, ", waiting, " waiting, ", retrying, " retrying, dispatched by ",
+      boost::join(overview.dispatchers, ", "),
+      is_overdue ? text(", but none has been heard for ", age_ms / 1000, " s") : "", ".\n",
+      overview.paused.empty()
+          ? ""
+          : text("A restore has paused ", overview.paused.size(),
+                 " of the functions. None of those is called until you run `metalog functions resume`.\n"));
 }
 
 std::string line_of(const wire::BackupStatus& backup) {

@@ -77,6 +77,7 @@ std::optional<Overview> Overview::of(const client::Page& newest) {
     if (std::erase(uncounted, beat->name) == 0) continue;
     overview->due_ms = std::min(overview->due_ms, beat->progress.due_ms);
     if (beat->overdue.late_ms > overview->overdue.late_ms) overview->overdue = beat->overdue;
+    overview->paused.insert(beat->paused.begin(), beat->paused.end());
     overview->counts.running += beat->counts.running;
     overview->counts.waiting += beat->counts.waiting;
     overview->counts.retrying += beat->counts.retrying;

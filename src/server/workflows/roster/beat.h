@@ -1,6 +1,8 @@
 // The record by which a dispatcher tells the others that it is alive, and what it has.
 #pragma once
 
+#include <set>
+
 #include "common/base/buffer.h"
 #include "server/workflows/base/log.h"
 #include "server/workflows/roster/pool.h"
@@ -82,6 +84,7 @@ struct Overview {
   Counts counts;
   uint64_t due_ms = UINT64_MAX;  // Until then they have no reason to say more.
   LateSchedule overdue;
+  std::set<std::string> paused;  // The prefixes of the functions that a restore has paused.
 };
 
 }  // namespace metalog::dispatcher
