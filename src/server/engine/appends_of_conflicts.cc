@@ -8,11 +8,13 @@ namespace {
 // A conflict needs no other shard, so one that is down may only delay it.
 constexpr Duration kLongestAsking = 1s;
 
-// The further tag with this index, and its record. Neighbours in a batch often have the same tags.
+// The further tag with this index, and its record. Neighbours in a batch often have the same tags, and the
+// last stands for them all, since a hold keeps a tag's newest records.
 bool find_further_tag(Bytes records, size_t index, RecordView& record, Bytes& tag) {
   size_t count = 0;
-  for (Bytes previous; count <= index && take_record(records, record); previous = record.also) {
-    if (record.also == previous) continue;
+  while (count <= index && take_record(records, record)) {
+    RecordView next;
+    if (Bytes rest = records; take_record(rest, next) && next.also == record.also) continue;
     record.for_each_also([&](Bytes also) { tag = count++ == index ? also : tag; });
   }
   return count > index;
@@ -20,10 +22,10 @@ bool find_further_tag(Bytes records, size_t index, RecordView& record, Bytes& ta
 
 }  // namespace
 
-// An earlier record of the same call would have followed `if_last` at once.
+// The condition says nothing about that, since a repeat may have another than the first call had.
 bool Appends::may_repeat_a_trimmed_record(const Append& append, const Check& check) const {
-  return append.further_tags > 0 && append.ask_until == Time() && !append.impossible &&
-         append.if_last.value() + 1 < check.kept_from && context_.state().version() >= kThirdClusterVersion;
+  return append.further_tags > 0 && append.ask_until == Time() && check.kept_from > SeqNum(1) &&
+         context_.state().version() >= kThirdClusterVersion;
 }
 
 // Its credit is its home's, and appends with links to other shards need that.

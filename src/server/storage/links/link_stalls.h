@@ -1,6 +1,7 @@
 // The shards whose logs stand still though this loop has sent them links, or that answer none. An append that
 // waited for one would keep its engine's credit and its links on sound shards, and so hold up appends that
-// don't need that shard. It is sent back to its engine instead, until the shard's log moves, or it answers.
+// don't need that shard. It is sent back to its engine instead, until the shard's log moves, or it answers
+// or refuses.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -35,6 +36,12 @@ class LinkStalls {
   Time silent_since(ShardId shard) const {
     const auto found = silent_since_.find(shard);
     return found == silent_since_.end() ? kNever : found->second;
+  }
+  // A shard that refuses links for good has no reason to move, and holds up nobody.
+  void note_refusal(ShardId shard) {
+    if (!is_stalled(shard)) return;
+    Stall& stall = stalls_.at(shard);
+    stall = {.length = Offset::max(), .count = stall.count - 1};
   }
   void note_ordered(ShardId shard, Duration took) {
     if (took < kPatience) stalls_.erase(shard);

@@ -25,16 +25,39 @@ bool needs_links(const Context& context, ShardId home, const RecordView& record)
   return elsewhere;
 }
 
-Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& first)
-    : context_(context), first_(first), tenant_(proposal.tenant), records_(proposal.records.size()) {
+bool spreads_data(const Context& context, ShardId home, const Proposal& proposal) {
+  std::optional<std::pair<const RecordView*, ShardId>> first_link;
+  bool has_second = false;
+  bool has_data = false;
+  for (const RecordView& record : proposal.records) {
+    record.for_each_also([&](Bytes tag) {
+      const std::pair link{&record, context.home_of(tag)};
+      if (link.second == home) return;
+      if (!first_link) first_link = link;
+      has_second |= link != *first_link;
+      has_data |= !record.data.empty();
+    });
+  }
+  return has_second && has_data;
+}
+
+Linking::Linking(Context& context, const Proposal& proposal, const LinkHeader& first, Purpose purpose)
+    : context_(context),
+      first_(first),
+      purpose_(purpose),
+      tenant_(proposal.tenant),
+      records_(proposal.records.size()),
+      blanks_(only_asks() ? records_ : 0) {
   for (size_t i = 0; i < records_; ++i) {
+    if (only_asks()) append_without_data(blanks_[i], proposal.records[i], proposal.records[i].id);
+    const Bytes bytes = only_asks() ? blanks_[i].view() : proposal.records[i].bytes;
     const auto own_links = static_cast<ptrdiff_t>(links_.size());
     proposal.records[i].for_each_also([&](Bytes tag) {
       const ShardId shard = context.home_of(tag);
       const auto same_shard = [&](const Link& link) { return link.shard == shard; };
       if (shard == first.attempt.home || std::any_of(links_.begin() + own_links, links_.end(), same_shard))
         return;
-      links_.push_back({i, proposal.records[i].bytes, shard});
+      links_.push_back({i, bytes, shard});
     });
   }
   CHECK(!links_.empty());
@@ -103,7 +126,7 @@ bool Linking::poll() {
       link.ordered = true;
       ordered_at_ = context_.env.now;
       place_.on_ordered(link.shard);
-      context_.link_stalls.note_ordered(link.shard, context_.env.now - link.still_since);
+      if (!only_asks()) context_.link_stalls.note_ordered(link.shard, context_.env.now - link.still_since);
       continue;
     }
     ordered = false;
@@ -183,11 +206,13 @@ void Linking::send(Link& link) {
   if (link.bytes.size() > kSmallRecordBytes && (was_lost || context_.link_stalls.is_stalled(link.shard)))
     context_.feed.on_large_repeat(shard.primary);
   Way way = was_lost ? Way::kDirect : first_way();
+  // Only a link that is written can show that a stalled shard's log moves again.
+  const bool needs_entry = !only_asks() || context_.link_stalls.is_stalled(link.shard);
   const AddLink request{link.shard,
                         header,
                         link.bytes,
                         way,
-                        context_.state().erasures().count(),
+                        needs_entry ? context_.state().erasures().count() : AddLink::kOnlyAsks,
                         wire::Timestamp::of(context_.env.now),
                         tenant_};
   if (shard.primary != Address{}) way = context_.send(shard.primary, link.shard, way, request);
@@ -206,7 +231,9 @@ void Linking::give_up() {
   std::set<ShardId> told;
   for (const Link& link : links_) {
     const Address primary = context_.state().shard(link.shard).primary;
-    if (link.sent_in == Epoch() || primary == Address() || !told.insert(link.shard).second) continue;
+    const bool has_no_entry =
+        link.sent_in == Epoch() || (link.is_taken() && link.epoch_offset->length == Offset());
+    if (has_no_entry || primary == Address() || !told.insert(link.shard).second) continue;
     context_.send(primary, link.shard, first_way(),
                   TellEnded{link.shard, first_.attempt.home, first_.attempt.epoch, {attempts()}});
   }

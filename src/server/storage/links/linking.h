@@ -9,11 +9,22 @@ namespace metalog::storage {
 
 // Whether the record has a tag whose home is another shard.
 bool needs_links(const Context& context, ShardId home, const RecordView& record);
+// Whether one link could write data while another's shard refuses the append.
+bool spreads_data(const Context& context, ShardId home, const Proposal& proposal);
 
 class Linking {
  public:
+  enum class Purpose {
+    kAppend,
+    // The links have no data, and only find out whether a further tag's hold keeps an earlier record with one
+    // of these IDs. Such an attempt is always given up.
+    kAsk,
+  };
+
   // The proposal's bytes must outlive this.
-  Linking(Context& context, const Proposal& proposal, const LinkHeader& first);
+  Linking(Context& context, const Proposal& proposal, const LinkHeader& first, Purpose purpose);
+
+  bool only_asks() const { return purpose_ == Purpose::kAsk; }
 
   Attempt attempt(size_t record) const;
   bool covers(const Attempt& attempt) const;
@@ -66,9 +77,11 @@ class Linking {
 
   Context& context_;
   const LinkHeader first_;
+  const Purpose purpose_;
   const TenantId tenant_;
   LinkLine::Place place_{context_.link_line};
   const size_t records_;
+  std::vector<Buffer> blanks_;      // If it only asks: the records without their data.
   std::vector<Link> links_;         // By rising record.
   size_t begun_ = 0;                // The later ones wait until enough of these are ordered.
   std::optional<Time> ordered_at_;  // When a link last was.

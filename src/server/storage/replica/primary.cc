@@ -18,10 +18,14 @@ constexpr size_t kUncheckedBytes = 4 * kKiB;
 // An append that no engine has asked about for this long is dropped.
 constexpr Duration kPendingLifetime = 3s;
 
+bool refuses_link(AppendStatus status) {
+  return status == AppendStatus::kDiskFull || status == AppendStatus::kForeignKey ||
+         status == AppendStatus::kTrimmed;
+}
+
 bool is_answer_to_link(AppendStatus status) {
   return status == AppendStatus::kAppended || status == AppendStatus::kOverloaded ||
-         status == AppendStatus::kDiskFull || status == AppendStatus::kNotPrimary ||
-         status == AppendStatus::kForeignKey || status == AppendStatus::kTrimmed;
+         status == AppendStatus::kNotPrimary || refuses_link(status);
 }
 
 size_t cost_of(const Proposal& proposal) {
@@ -245,10 +249,14 @@ std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
     }
     return ShardAppendReply{.status = *refusal};
   }
+  if (pending.linking && pending.linking->only_asks()) {
+    end_attempt(pending, false);
+    pending.has_asked = true;
+  }
   if (pending.ticket > owners_.served()) return std::nullopt;
   // The IDs and the condition may have gone stale while the links were being ordered.
   // Refusing it for load now would waste its links, which may be that load.
-  const Ruling ruling = admission(pending.proposal, pending.linking.has_value());
+  const Ruling ruling = admission(pending.proposal, pending.linking || pending.has_asked);
   if (ruling.kind == Ruling::Kind::kWait) {
     pending.ticket = ruling.ticket;
     // Two conditions may each wait for the other's link. The younger yields, and tries again later.
@@ -269,6 +277,14 @@ std::optional<ShardAppendReply> Primary::advance(PendingAppend& pending) {
   return answer;
 }
 
+// A further tag's hold may keep an erased record whose ID the home tag has dropped. That tag's shard refuses
+// a repeat, but the others would have written its data by then, where no erasure covers it.
+bool Primary::must_ask(const PendingAppend& pending) const {
+  const State& state = context_.state();
+  return !pending.has_asked && state.erasures().count() > 0 && state.trims().before > SeqNum(1) &&
+         spreads_data(context_, replica_log_.shard(), pending.proposal);
+}
+
 void Primary::start_attempt(PendingAppend& pending) {
   CHECK(!pending.linking);
   const Attempt first{replica_log_.shard(), epoch(), next_attempt_};
@@ -277,7 +293,8 @@ void Primary::start_attempt(PendingAppend& pending) {
   const bool waits_for_links = conditions.if_last || conditions.hold == wire::HoldChange::kHoldIfNew;
   const LinkHeader header{first, {}, pending.age, waits_for_links};
   attempts_[first] = &pending;
-  pending.linking.emplace(context_, pending.proposal, header);
+  pending.linking.emplace(context_, pending.proposal, header,
+                          must_ask(pending) ? Linking::Purpose::kAsk : Linking::Purpose::kAppend);
   pending.linking->poll();
 }
 
@@ -330,6 +347,8 @@ void Primary::on_link(Address from, const AddLink& request) {
   } else if (repeated != SeqNum()) {
     added.status = AppendStatus::kTrimmed;
     added.epoch_offset.length = Offset(repeated.value);
+  } else if (request.erasures == AddLink::kOnlyAsks) {
+    added.epoch_offset.epoch = epoch();
   } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(
                  under_way, request.tenant, kRequestCost + request.record.size(), request.record.size())) {
     added.status = *refusal;
@@ -364,6 +383,7 @@ void Primary::retry_kept_links() {
 void Primary::on_link_added(const LinkAdded& added) {
   if (added.way == Way::kRiding) context_.link_router.note_answer(added.sent);
   context_.link_stalls.note_answer(added.shard);
+  if (refuses_link(added.status)) context_.link_stalls.note_refusal(added.shard);
   PendingAppend* pending = find(added.attempt);
   if (pending == nullptr || !is_answer_to_link(added.status)) return;
   pending->linking->on_added(added);

@@ -66,7 +66,8 @@ class Primary {
     std::vector<Asker> askers;
     Age age;
     Time expires;
-    uint64_t ticket = 0;  // Of its last ruling.
+    uint64_t ticket = 0;     // Of its last ruling.
+    bool has_asked = false;  // No further tag keeps a record that it repeats.
     std::optional<Linking> linking;
   };
 
@@ -94,6 +95,7 @@ class Primary {
   void add_pending(const Asker& asker, const Proposal& proposal);
   // The answer, once there is one.
   std::optional<wire::ShardAppendReply> advance(PendingAppend& pending);
+  bool must_ask(const PendingAppend& pending) const;
   void start_attempt(PendingAppend& pending);
   void end_attempt(PendingAppend& pending, bool appended);
   void advance_all();
