@@ -41,9 +41,15 @@ class SimDisk::OpenFile final : public File {
   Status write(uint64_t offset, Bytes bytes) override {
     check_alignment(offset, bytes.data(), bytes.size());
     std::optional<Unreadable>& fault = disk_.options.unreadable;
-    if (fault && fault->ends_when_overwritten && name_.starts_with(fault->name) && offset <= fault->begin &&
-        offset + bytes.size() >= fault->end)
-      fault.reset();
+    if (!fault || !fault->ends_when_overwritten || !name_.starts_with(fault->name))
+      return store(offset, bytes);
+    // The kernel reads a block before it changes a part of it.
+    for (const uint64_t edge : {offset, offset + bytes.size()}) {
+      const uint64_t block = edge / kBlockBytes * kBlockBytes;
+      if (edge == block || block >= inode_->size()) continue;
+      if (Status status = disk_.admit_read(name_, block, kBlockBytes); !status) return status;
+    }
+    if (offset <= fault->begin && offset + bytes.size() >= fault->end) fault.reset();
     return store(offset, bytes);
   }
 

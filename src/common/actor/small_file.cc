@@ -11,9 +11,12 @@ namespace {
 Status write_unfinished(Disk& disk, const std::string& name, const std::string& bytes) {
   auto file = disk.open(unfinished_name(name), {.create = true});
   if (!file) return file.failure();
-  if (Status status = (*file)->write(0, bytes); !status) return status;
-  if (Status status = (*file)->resize(bytes.size()); !status) return status;
-  return (*file)->sync();
+  Status status = (*file)->write(0, bytes);
+  if (status) status = (*file)->resize(bytes.size());
+  if (status) status = (*file)->sync();
+  // The kernel reads a block before it changes a part, so with a bad sector this file would fail for ever.
+  if (!status && status.failure().error_number != ENOSPC) std::ignore = disk.remove(unfinished_name(name));
+  return status;
 }
 
 }  // namespace

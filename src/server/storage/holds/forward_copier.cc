@@ -278,8 +278,8 @@ void ForwardCopier::end_pass() {
 }
 
 void ForwardCopier::give_up(const Failure& failure) {
-  if (failure.error_number == ENOENT && kind_ != Kind::kRewrite) {
-    file().note_lost();
+  if (failure.error_number == EBADMSG || (failure.error_number == ENOENT && kind_ != Kind::kRewrite)) {
+    if (kind_ != Kind::kRewrite) file().note_lost();
   } else if (failure.error_number != ENOSPC) {
     return context_.env.reboot(text("can't write held records: ", failure.message));
   } else if (kind_ == Kind::kForward && !std::exchange(starved_, true)) {

@@ -42,7 +42,12 @@ Status write_range(Disk& disk, const HeldFileInfo& info, Bytes bytes, uint64_t s
   const bool first = info.size_bytes == 0;
   const auto file = disk.open(held_file_name(info.number), {.create = first});
   if (!file) return file.failure();
-  if (Status status = (*file)->write(info.size_bytes, bytes); !status) return status;
+  if (Status status = (*file)->write(info.size_bytes, bytes); !status) {
+    // The kernel reads the last block before it adds to it.
+    const uint64_t shared_bytes = info.size_bytes % kBlockBytes;
+    const Loaded last = read_range(disk, info.number, info.size_bytes - shared_bytes, shared_bytes);
+    return shared_bytes > 0 && last && !*last ? Failure{"its last block is unreadable", EBADMSG} : status;
+  }
   // An earlier boot may have written further, and no purge would find that.
   if (Status status = (*file)->resize(info.size_bytes + bytes.size()); !status) return status;
   if (Status status = (*file)->sync(); !status) return status;

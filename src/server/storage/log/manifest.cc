@@ -20,6 +20,7 @@ Status write_copy(Disk& disk, const std::string& name, std::string bytes) {
   if (!size) return size.failure();
   const bool grows = bytes.size() > *size;
   if (grows) bytes.resize(std::max(kBlockBytes, std::bit_ceil(bytes.size())));
+  bytes.resize(bytes.size() + -bytes.size() % kBlockBytes);  // Only a whole block overwrites a bad sector.
   if (Status status = (*file)->write(0, bytes); !status) return status;
   if (Status status = (*file)->sync(); !status) return status;
   return disk.sync_folder();

@@ -133,7 +133,9 @@ Status save_table_copy(Disk& disk, ClusterId cluster, const Segment& segment, co
   const std::string list = encoded(KeyList{segment.salt, segment.end, key_list});
   const Status status =
       overwrite(disk, name, wrap(Magic::kTable, cluster, content) + wrap(Magic::kTable, cluster, list));
-  return status || status.failure().error_number != ENOSPC ? status : remove_if_present(disk, name);
+  if (status) return status;
+  const Status removed = remove_if_present(disk, name);  // A bad sector in it would fail the next write too.
+  return status.failure().error_number == ENOSPC ? removed : status;
 }
 
 }  // namespace metalog::wal
