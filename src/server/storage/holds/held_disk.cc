@@ -211,12 +211,17 @@ uint64_t HeldDisk::sum(uint64_t HeldFileState::*field) const {
 
 uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileState::live_bytes); }
 
+void HeldDisk::revise_estimate(const HeldCost& old, const HeldCost& fresh) {
+  cost_.uncopied_bytes += fresh.uncopied_bytes - old.uncopied_bytes;
+  cost_.owed_bytes += fresh.owed_bytes - old.owed_bytes;
+}
+
 // Every new hold asks this, and the sums visit every shard's file. So a clear "no" is kept for a moment.
 bool HeldDisk::is_crowded(uint64_t log_bytes) const {
   if (env_.now < roomy_until_) return false;
   const uint64_t room = freeable_bytes() + log_bytes + used_bytes();
   const uint64_t limit_bytes = (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
-  const uint64_t held_bytes = live_bytes() + uncopied_bytes_;
+  const uint64_t held_bytes = live_bytes() + cost_.uncopied_bytes + cost_.owed_bytes;
   if (free_bytes_ != kUnmeasured && held_bytes + kAmpleRoomBytes < limit_bytes)
     roomy_until_ = env_.now + kRoomyLifetime;
   return held_bytes > limit_bytes;
@@ -246,7 +251,7 @@ Time HeldDisk::measure() {
 Time HeldDisk::poll() {
   if (!loads_.empty() && env_.now >= drop_at_) drop_loads();
   return std::min(loads_.empty() ? kNever : drop_at_,
-                  files_.empty() && uncopied_bytes() == 0 ? kNever : measure());
+                  files_.empty() && cost_.uncopied_bytes == 0 ? kNever : measure());
 }
 
 void HeldDisk::describe(Health& health) const {

@@ -28,6 +28,13 @@ struct HeldFileState : HeldFileInfo {
   Time discard_at{};             // The next try. It is kNever during one.
 };
 
+// What held tags cost beyond the held files. It is estimated from samples.
+struct HeldCost {
+  uint64_t uncopied_bytes = 0;  // Of their records in the log.
+  // What their copies and their releases will write besides, before either frees anything.
+  uint64_t owed_bytes = 0;
+};
+
 std::string held_file_name(uint64_t number);
 
 class HeldDisk {
@@ -42,9 +49,9 @@ class HeldDisk {
 
   // A file isn't removed while its info is alive.
   void track(const std::shared_ptr<const HeldFileState>& file);
-  // The sum of the replicas' estimates of the held bytes that are still in their logs.
-  uint64_t uncopied_bytes() const { return uncopied_bytes_; }
-  void revise_estimate(uint64_t old_bytes, uint64_t new_bytes) { uncopied_bytes_ += new_bytes - old_bytes; }
+  // The sum of the replicas' estimates.
+  const HeldCost& cost() const { return cost_; }
+  void revise_estimate(const HeldCost& old, const HeldCost& fresh);
   // The bytes aren't checked, and stay until the next `poll`.
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
   const PendingReads& pending_reads() const { return reads_; }
@@ -83,7 +90,8 @@ class HeldDisk {
   uint64_t freeable_bytes() const { return free_bytes_ + cached_bytes_; }
   // As Log::count_as_free.
   void count_as_free(uint64_t size_bytes) { cached_bytes_ = size_bytes; }
-  // Whether held records, copied or not, take half of the room that they share with the log.
+  // Whether held records, copied or not, and what they owe take half of the room that they share with the
+  // log.
   bool is_crowded(uint64_t log_bytes) const;
 
   Time poll();
@@ -116,7 +124,7 @@ class HeldDisk {
   std::set<uint64_t> removing_;
   std::set<uint64_t> stale_;
   std::optional<std::vector<TagKey>> erased_tags_;
-  uint64_t uncopied_bytes_ = 0;
+  HeldCost cost_;
   mutable Time roomy_until_{};
   std::map<Range, Load> loads_;
   size_t loaded_bytes_ = 0;

@@ -10,6 +10,14 @@ constexpr uint64_t kSamples = 64;
 constexpr uint64_t kLeastSpacingBytes = 64 * kKiB;
 // Releases show in the estimate after this long.
 constexpr Duration kInterval = 2s;
+constexpr size_t kSampledStoredTags = 64;
+
+// These include the postings. With small records they are most of what a hold costs.
+constexpr uint64_t kCopyBytes = HeldFile::kIdChunkBytes + 40;  // Beyond the record itself.
+constexpr uint64_t kStoredHoldBytes =
+    260;  // A pass writes one for a new hold, and another after its release.
+constexpr uint64_t kReleaseEntryBytes = 160;
+constexpr uint64_t kReleaseBytes = kReleaseEntryBytes + kStoredHoldBytes;
 
 int spacing_bits(const Log& log) {
   return std::countr_zero(std::bit_floor(std::max(log.stored_bytes() / kSamples, kLeastSpacingBytes)));
@@ -41,27 +49,73 @@ void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPostin
   }
 }
 
+Lookup HeldEstimate::add_sample(const Sample& sample, const Hold& hold, HeldCost& cost) {
+  const bool is_held = hold.state() == HoldState::kHeld && sample.seq >= hold.floor();
+  // One record of each tag stands for the tag's own costs.
+  const bool stands_for_tag = sample.seq == hold.newest();
+  const uint64_t owed_bytes = is_held ? kCopyBytes + (stands_for_tag ? kStoredHoldBytes + kReleaseBytes : 0)
+                              : stands_for_tag && hold.ended_at() != SeqNum() ? kStoredHoldBytes
+                                                                              : 0;
+  if (owed_bytes == 0) return Lookup::kReady;
+  if (is_held) cost.uncopied_bytes += sample.size_bytes;
+  std::vector<Posting> found;
+  const Lookup lookup = history_.find(sample.tag, {sample.seq - 1, sample.seq, 1}, found);
+  if (lookup == Lookup::kReady && !found.empty() && found.front().location.size_bytes > 0)
+    cost.owed_bytes += owed_bytes * sample.size_bytes / found.front().location.size_bytes;
+  return lookup;
+}
+
+// Keys are hashes, so the first few show how densely the rest lie.
+Lookup HeldEstimate::count_stored_tags() {
+  HeldFile& file = history_.holds().file();
+  const std::pair edition{file.info().number, file.info().size_bytes};
+  if (edition == counted_file_) return Lookup::kReady;
+  std::optional<TagKey> cursor = TagKey();
+  size_t seen = 0;
+  double held = 0;
+  for (TagPage page; cursor && seen < kSampledStoredTags;) {
+    if (const Lookup lookup = file.scan(cursor, page); lookup != Lookup::kReady) return lookup;
+    for (size_t i = 0; i < page.tags.size(); ++i, ++seen) {
+      if (seen == kSampledStoredTags) {
+        cursor = page.tags[i].tag;
+        break;
+      }
+      StoredHold hold;
+      Location chunk;
+      const Lookup lookup = file.find_hold(page.tags[i].tag, hold, chunk, page.postings_of(i));
+      if (lookup != Lookup::kReady) return lookup;
+      held += hold.state() == HoldState::kHeld ? 1 : 0;
+    }
+  }
+  const double part = cursor ? (static_cast<double>(cursor->high) + 1) / 0x1p64 : 1;
+  // Where keys can be forged, they may all lie at the front.
+  stored_tags_ = static_cast<uint64_t>(
+      std::min(held / part, static_cast<double>(file.info().size_bytes / sizeof(StoredHold))));
+  counted_file_ = edition;
+  return Lookup::kReady;
+}
+
 void HeldEstimate::poll() {
   const Holds& holds = history_.holds();
-  if (!holds.any()) return set(0, {});
+  if (!holds.any()) return set({}, {});
   const uint64_t position = context_.log.end_position();
   if (position < due_position_ && holds.copied_forward() < due_copied_forward_ &&
       context_.env.now < due_time_)
     return;
   std::vector<Sample> samples;
-  Lookup lookup = holds.samples(samples);
-  uint64_t bytes = 0;
+  Lookup lookup = std::max(holds.samples(samples), count_stored_tags());
+  HeldCost cost{.owed_bytes = stored_tags_ * kReleaseBytes};
   std::vector<PassPlan::Sample> judged;
   // It goes on after a lookup that must wait, so that the next poll finds all of them loaded.
-  for (const auto& [tag, seq, size_bytes] : samples) {
+  for (const Sample& sample : samples) {
     Hold hold;
-    lookup = std::max(lookup, history_.hold(tag, hold));
-    bytes += hold.state() == HoldState::kHeld && seq >= hold.floor() ? size_bytes : 0;
+    lookup = std::max(lookup, history_.hold(sample.tag, hold));
+    lookup = std::max(lookup, add_sample(sample, hold, cost));
     // A released tag is copied too, until a trim has passed its last record.
-    judged.push_back({seq, size_bytes, hold.keeps_records() && seq >= hold.floor()});
+    judged.push_back({sample.seq, sample.size_bytes, hold.keeps_records() && sample.seq >= hold.floor()});
   }
   if (lookup != Lookup::kReady) return;
-  set(bytes, std::move(judged));
+  set(cost, std::move(judged));
   due_time_ = context_.env.now + kInterval;
   due_position_ = position + (uint64_t{1} << spacing_bits(context_.log));
   due_copied_forward_ = holds.copied_forward() + 1;

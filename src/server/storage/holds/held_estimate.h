@@ -1,5 +1,6 @@
-// Tells the loop about how much of one replica's log is held, and so will need room when a trim reaches it.
-// Looking every record's tag up would slow the hot path, so it goes by samples that are even in bytes.
+// Tells the loop about how much room one replica's held tags will need when a trim reaches them, and when
+// they are released. Looking every record's tag up would slow the hot path, so it goes by samples that are
+// even in bytes.
 #pragma once
 
 #include "server/storage/reads/tag_history.h"
@@ -14,20 +15,24 @@ class HeldEstimate {
   HeldEstimate(Context& context, const ReplicaLog& replica_log)
       : context_(context), shard_(replica_log.shard()), history_(context, replica_log) {}
   HeldEstimate(const HeldEstimate&) = delete;
-  ~HeldEstimate() { set(0, {}); }
+  ~HeldEstimate() { set({}, {}); }
 
   void poll();
 
  private:
-  void set(uint64_t bytes, std::vector<PassPlan::Sample> samples) {
-    context_.held_disk.revise_estimate(std::exchange(bytes_, bytes), bytes);
+  Lookup add_sample(const Sample& sample, const Hold& hold, HeldCost& cost);
+  Lookup count_stored_tags();
+  void set(const HeldCost& cost, std::vector<PassPlan::Sample> samples) {
+    context_.held_disk.revise_estimate(std::exchange(cost_, cost), cost);
     context_.pass_plan.set_samples(shard_, std::move(samples));
   }
 
   Context& context_;
   const ShardId shard_;
   TagHistory history_;
-  uint64_t bytes_ = 0;
+  HeldCost cost_;
+  uint64_t stored_tags_ = 0;                    // The held ones,
+  std::pair<uint64_t, uint64_t> counted_file_;  // when the held file had this number and size.
   // It counts again once any of these is reached.
   Time due_time_{};
   uint64_t due_position_ = 0;

@@ -46,18 +46,18 @@ uint64_t DiskSpace::reserve_bytes() const {
 
 uint64_t DiskSpace::room_bytes() const {
   const uint64_t all = free_bytes() + cached_bytes_ + shared_.catalog.size_bytes();
-  const uint64_t room = all - std::min(all, reserve_bytes());
+  const uint64_t room = all - std::min(all, reserve_bytes() + kept_bytes_);
   return shared_.options.capacity_bytes == 0 ? room : std::min(room, shared_.options.capacity_bytes);
 }
 
 bool DiskSpace::is_tight() const {
-  return shared_.env.now < exhausted_until_ || free_bytes() < 2 * reserve_bytes();
+  return shared_.env.now < exhausted_until_ || free_bytes() < 2 * reserve_bytes() + kept_bytes_;
 }
 
 bool DiskSpace::full(uint64_t unsynced_bytes) const {
   const uint64_t capacity = shared_.options.capacity_bytes;
   return (capacity != 0 && shared_.catalog.size_bytes() + unsynced_bytes >= capacity) ||
-         shared_.env.now < exhausted_until_ || free_bytes() < reserve_bytes() + unsynced_bytes;
+         shared_.env.now < exhausted_until_ || free_bytes() < reserve_bytes() + kept_bytes_ + unsynced_bytes;
 }
 
 void DiskSpace::on_no_space() {

@@ -47,6 +47,7 @@ class DiskSpace {
   bool full(uint64_t unsynced_bytes) const;
   uint64_t reserve_bytes() const;
   uint64_t room_bytes() const;
+  void keep_free(uint64_t size_bytes) { kept_bytes_ = size_bytes; }
   void count_as_free(uint64_t size_bytes) { cached_bytes_ = size_bytes; }
   uint64_t bytes_per_second() const { return bytes_per_second_; }
 
@@ -87,6 +88,7 @@ class DiskSpace {
   uint64_t appended_bytes_ = 0;
   uint64_t measured_free_bytes_ = 0;
   uint64_t cached_bytes_ = 0;
+  uint64_t kept_bytes_ = 0;
   uint64_t appended_when_measured_ = 0;
   Time next_measure_{};
   Time exhausted_until_{};

@@ -18,10 +18,10 @@ Ruling refuse_as_late(SeqNum last) {
   return {Ruling::Kind::kAnswer, {.status = AppendStatus::kLate, .seq = last}};
 }
 
-// Steps under a rate limit wait for such a record, and their workflows must end to give held space back.
-bool reserves_a_rate(const Proposal& proposal) {
-  const Bytes tag = proposal.records[0].tag;
-  return wire::is_dispatchers(tag) && tag.substr(wire::kDispatchersPrefix.size()).starts_with("limits/");
+// Workflows must end to give held space back, and for that the dispatchers need their own tags. Only
+// schedules are new work.
+bool serves_workflows(Bytes tag) {
+  return wire::is_dispatchers(tag) && !tag.substr(wire::kDispatchersPrefix.size()).starts_with("schedules/");
 }
 
 }  // namespace
@@ -166,8 +166,9 @@ Ruling Admission::rule_on_hold(const Proposal& proposal, HoldChange change) {
       return {.hold = {HoldChange::kHoldIfNew, tag, last, forgotten, known_forgetting, {}, hold_.ended_at()}};
   }
 
-  if (context_.held_disk.is_crowded(context_.log.stored_bytes()) && !reserves_a_rate(proposal) &&
-      !serves_a_take(proposal.records[0].id) && !has_dead_letters(proposal.records[0].tag)) {
+  if (context_.held_disk.is_crowded(context_.log.stored_bytes()) &&
+      !serves_workflows(proposal.records[0].tag) && !serves_a_take(proposal.records[0].id) &&
+      !has_dead_letters(proposal.records[0].tag)) {
     Hold hold;
     if (lookup = history_.hold(tag, hold); lookup != Lookup::kReady) return wait_for(lookup);
     if (hold.state() != HoldState::kHeld)

@@ -48,7 +48,7 @@ uint64_t RefillEstimate::needed_bytes() const {
   // The entries that it lacks are taken to be as large as its own. If they are larger, it ends up full again.
   const uint64_t lacking_bytes =
       lacking_entries * ((kept_bytes + trimmed_bytes) / std::max<uint64_t>(entries, 1));
-  return kept_bytes + lacking_bytes + std::min(trimmed_bytes, context_.held_disk.uncopied_bytes());
+  return kept_bytes + lacking_bytes + std::min(trimmed_bytes, context_.held_disk.cost().uncopied_bytes);
 }
 
 }  // namespace metalog::storage
