@@ -91,6 +91,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [window-of-request-ids](window-of-request-ids.md): Keeping an ID taken for a while after its record, in place of freeing it at an exact instant.
 - [late-calls](late-calls.md): The same for erasures, trims, releases and workflows' calls, and erasing in bulk.
 - [holds](holds.md): Keeping a tag past the retention.
+- [what-a-hold-owes](what-a-hold-owes.md): The room that small held tags' copies and releases need.
+- [kept-repeats](kept-repeats.md): Asking the further tags before a repeat gets a verdict, or sends its data.
 - [whose-hold](whose-hold.md): How a shard knows a workflow's tag once its input is gone.
 - [erasing](erasing.md): Removing one tag's data from every disk.
 - [backup](backup.md): Copying a running cluster, and restoring it onto other nodes.
