@@ -18,14 +18,16 @@ Those are estimates from the formats, rounded up. The bound on holds counted onl
 4. **Count what is owed, in the bound and as part of the reserve.** Chosen. It is one number, and adds no rule: a loop is full when its free space falls to the reserve plus what its holds owe. So the copies and the releases always fit.
 
 ## Knowing the number
-Nothing counts held tags, and the hot path must not. For the log, the samples that estimate the held bytes now also give records and tags: a sample stands for so many records of its size, and a tag's newest holding record stands for the tag. For the held file, the first 64 keys show how densely the rest lie, so the count needs no stored field, and is right after a boot. Each is off by about an eighth, which the rounding and the reserve cover.
+Nothing counts held tags, and the hot path must not. For the log, the samples that estimate the held bytes now also give the number of records, and holds have samples of their own. For the held file, the first 64 keys show how densely the rest lie, so the count needs no stored field, and is right after a boot. Each is off by about an eighth, which the rounding and the reserve cover.
+
+The first version took the tags from the byte samples too, and 2 of 60 drawn shapes failed: one refused holds at a quarter of the bound, and one filled its disks. A tag with one byte of data owes fifteen times its bytes in the log, so a few samples stood for half of the disk. Scanning the first keys of the holds' events was dropped too, since each shard's scan goes through all of the index's unwritten postings.
 
 A tag that its own last record has released owes nothing, since a trim past that record copies none of it. Counting those would have taken a third of a disk of small, short workflows (reasoned).
 
 ## How it meets the rest
 - **Trims** turn what is owed into the held file's bytes. **Erasures** keep every size.
 - **Restores and refills** bring held files and a log, from which the same number follows.
-- **Upgrades.** No format changes. A loop with millions of small held tags can be full at once after its upgrade, and has then at least the room that it had before.
+- **Upgrades.** The holds' samples lie under a key of the index that 0.6.0 never reads. Holds that it took count fully once a trim has passed them. So a loop with millions of small held tags can be full at once after its upgrade, with the room that it had before.
 - **Quotas** still count records' bytes. **Late attempts** and **slow disks** don't matter, nor do **engines**.
 - **Tag pages** count the owed room as taken, and give way.
 

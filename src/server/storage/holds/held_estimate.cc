@@ -18,9 +18,10 @@ constexpr uint64_t kStoredHoldBytes =
     260;  // A pass writes one for a new hold, and another after its release.
 constexpr uint64_t kReleaseEntryBytes = 160;
 constexpr uint64_t kReleaseBytes = kReleaseEntryBytes + kStoredHoldBytes;
+constexpr uint64_t kTagBytes = kStoredHoldBytes + kReleaseBytes;
 
-int spacing_bits(const Log& log) {
-  return std::countr_zero(std::bit_floor(std::max(log.stored_bytes() / kSamples, kLeastSpacingBytes)));
+int spacing_bits(uint64_t all_bytes) {
+  return std::countr_zero(std::bit_floor(std::max(all_bytes / kSamples, kLeastSpacingBytes)));
 }
 
 // A record is a sample if it covers a multiple of the spacing, and then stands for that much of the log. Each
@@ -30,7 +31,7 @@ void sample_record(const Log& log, Holds& holds, std::span<const TaggedPosting> 
   const uint64_t begin = posting.location.position;
   const uint64_t end = begin + posting.location.size_bytes;
   if (begin / kLeastSpacingBytes == end / kLeastSpacingBytes) return;
-  const int bits = spacing_bits(log);
+  const int bits = spacing_bits(log.stored_bytes());
   const uint64_t covered = (end >> bits) - (begin >> bits);
   const TagKey& tag = of_record[hash64(encoded(posting.seq), 0) % of_record.size()].tag;
   if (covered > 0) holds.add_sample({tag, posting.seq, (covered << bits) * of_record.size()});
@@ -49,27 +50,35 @@ void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPostin
   }
 }
 
+// Multiples of the golden ratio are spread more evenly than a hash's values.
+void sample_hold(const Context& context, Holds& holds, const TagKey& tag, SeqNum seq) {
+  const int bits = spacing_bits(std::max(context.log.stored_bytes(), context.held_disk.cost().owed_bytes));
+  if ((seq.value * 0x9E3779B97F4A7C15) >> (64 - bits) < kTagBytes)
+    holds.add_sample({tag, seq, uint64_t{1} << bits, Sample::Of::kHolds});
+}
+
 Lookup HeldEstimate::add_sample(const Sample& sample, const Hold& hold, HeldCost& cost) {
   const bool is_held = hold.state() == HoldState::kHeld && sample.seq >= hold.floor();
-  // One record of each tag stands for the tag's own costs.
-  const bool stands_for_tag = sample.seq == hold.newest();
-  const uint64_t owed_bytes = is_held ? kCopyBytes + (stands_for_tag ? kStoredHoldBytes + kReleaseBytes : 0)
-                              : stands_for_tag && hold.ended_at() != SeqNum() ? kStoredHoldBytes
-                                                                              : 0;
-  if (owed_bytes == 0) return Lookup::kReady;
-  if (is_held) cost.uncopied_bytes += sample.size_bytes;
+  if (sample.kind == Sample::Of::kHolds) {
+    const uint64_t owed_bytes = is_held ? kTagBytes : hold.ended_at() != SeqNum() ? kStoredHoldBytes : 0;
+    if (sample.seq == hold.newest()) cost.owed_bytes += sample.size_bytes / kTagBytes * owed_bytes;
+    return Lookup::kReady;
+  }
+  if (!is_held) return Lookup::kReady;
+  cost.uncopied_bytes += sample.size_bytes;
   std::vector<Posting> found;
   const Lookup lookup = history_.find(sample.tag, {sample.seq - 1, sample.seq, 1}, found);
   if (lookup == Lookup::kReady && !found.empty() && found.front().location.size_bytes > 0)
-    cost.owed_bytes += owed_bytes * sample.size_bytes / found.front().location.size_bytes;
+    cost.owed_bytes += kCopyBytes * sample.size_bytes / found.front().location.size_bytes;
   return lookup;
 }
 
 // Keys are hashes, so the first few show how densely the rest lie.
 Lookup HeldEstimate::count_stored_tags() {
   HeldFile& file = history_.holds().file();
-  const std::pair edition{file.info().number, file.info().size_bytes};
-  if (edition == counted_file_) return Lookup::kReady;
+  // While a pass goes on, the samples still count the tags that it has stored.
+  const std::array pass{file.info().number, file.info().live_bytes, history_.holds().points().copied_forward_length.value};
+  if (pass == counted_pass_) return Lookup::kReady;
   std::optional<TagKey> cursor = TagKey();
   size_t seen = 0;
   double held = 0;
@@ -91,7 +100,7 @@ Lookup HeldEstimate::count_stored_tags() {
   // Where keys can be forged, they may all lie at the front.
   stored_tags_ = static_cast<uint64_t>(
       std::min(held / part, static_cast<double>(file.info().size_bytes / sizeof(StoredHold))));
-  counted_file_ = edition;
+  counted_pass_ = pass;
   return Lookup::kReady;
 }
 
@@ -111,13 +120,14 @@ void HeldEstimate::poll() {
     Hold hold;
     lookup = std::max(lookup, history_.hold(sample.tag, hold));
     lookup = std::max(lookup, add_sample(sample, hold, cost));
+    if (sample.kind == Sample::Of::kHolds) continue;
     // A released tag is copied too, until a trim has passed its last record.
     judged.push_back({sample.seq, sample.size_bytes, hold.keeps_records() && sample.seq >= hold.floor()});
   }
   if (lookup != Lookup::kReady) return;
   set(cost, std::move(judged));
   due_time_ = context_.env.now + kInterval;
-  due_position_ = position + (uint64_t{1} << spacing_bits(context_.log));
+  due_position_ = position + (uint64_t{1} << spacing_bits(context_.log.stored_bytes()));
   due_copied_forward_ = holds.copied_forward() + 1;
 }
 

@@ -9,6 +9,8 @@ namespace metalog::storage {
 
 // Call it for the postings that settle. Those of one record stand together.
 void sample_for_holds(const Log& log, Holds& holds, std::span<const TaggedPosting> settled);
+// Call it for each hold that settles. With small records, a tag costs far more than its bytes in the log.
+void sample_hold(const Context& context, Holds& holds, const TagKey& tag, SeqNum seq);
 
 class HeldEstimate {
  public:
@@ -32,7 +34,7 @@ class HeldEstimate {
   TagHistory history_;
   HeldCost cost_;
   uint64_t stored_tags_ = 0;                    // The held ones,
-  std::pair<uint64_t, uint64_t> counted_file_;  // when the held file had this number and size.
+  std::array<uint64_t, 3> counted_pass_{};  // as of the pass that this names.
   // It counts again once any of these is reached.
   Time due_time_{};
   uint64_t due_position_ = 0;

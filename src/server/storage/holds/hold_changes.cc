@@ -1,5 +1,7 @@
 #include "server/storage/holds/hold_changes.h"
 
+#include "server/storage/holds/held_estimate.h"
+
 namespace metalog::storage {
 
 using wire::HoldChange;
@@ -119,6 +121,7 @@ void HoldChanges::settle_hold(Change& change, SeqNum seq) {
     return;
   holds_.add_hold(tag, holder, seq, trimmed_before, forgotten_before, if_new || last >= trimmed_before,
                   crossed);
+  sample_hold(context_, holds_, tag, seq);
 }
 
 SeqNum HoldChanges::trim_point_of(Ordinal record) const {

@@ -90,6 +90,7 @@ Forgetting unpack_forgetting(const Posting& posting) {
 }
 
 constexpr TagKey kSamplesKey{0, 1};
+constexpr TagKey kHoldSamplesKey{0, 2};
 Posting pack(const Sample& sample) {
   return {sample.seq, sample.tag.high, {sample.tag.low, static_cast<uint32_t>(sample.size_bytes / kKiB)}};
 }
@@ -129,7 +130,7 @@ void HoldEvents::add_passed_end(const TagKey& tag, SeqNum date, Offset offset) {
   index_.add(commands_, Keys(tag).of(Filing::kPlaceOfEnd), {date, 0, {offset.value + 1, 1}});
 }
 
-void HoldEvents::add(const Sample& sample) { index_.add(commands_, kSamplesKey, pack(sample)); }
+void HoldEvents::add(const Sample& sample) { index_.add(commands_, sample.kind == Sample::Of::kHolds ? kHoldSamplesKey : kSamplesKey, pack(sample)); }
 
 void HoldEvents::add_crossed(const TagKey& tag, SeqNum hold, std::span<const Forgetting> forgettings) {
   for (size_t i = 0; i < forgettings.size(); ++i)
@@ -188,7 +189,9 @@ Lookup HoldEvents::has_command(const TagKey& tag, SeqNum from, bool& found) cons
 
 Lookup HoldEvents::find(SeqNum from, std::vector<Sample>& found) const {
   found.clear();
-  return append(commands_, kSamplesKey, from, unpack_sample, found);
+  const Lookup lookup = append(commands_, kHoldSamplesKey, from, unpack_sample, found);
+  for (Sample& sample : found) sample.kind = Sample::Of::kHolds;
+  return std::max(lookup, append(commands_, kSamplesKey, from, unpack_sample, found));
 }
 
 Lookup HoldEvents::find_crossed(const TagKey& tag, SeqNum hold, std::vector<Forgetting>& found) const {

@@ -78,9 +78,15 @@ struct HoldCursor {
 
 // A tag of one record, which stands for so many bytes of the log.
 struct Sample {
+  enum class Of : uint8_t {
+    kRecords,  // It stands for so many bytes of the log,
+    kHolds,    // or of what held tags cost beside their records.
+  };
+
   TagKey tag;
   SeqNum seq;
   uint64_t size_bytes = 0;
+  Of kind{};
 };
 
 class HoldEvents {

@@ -212,7 +212,7 @@ void Linking::send(Link& link) {
                         header,
                         link.bytes,
                         way,
-                        needs_entry ? context_.state().erasures().count() : AddLink::kOnlyAsks,
+                        needs_entry ? context_.state().erasures().count() : kLinkOnlyAsks,
                         wire::Timestamp::of(context_.env.now),
                         tenant_};
   if (shard.primary != Address{}) way = context_.send(shard.primary, link.shard, way, request);

@@ -182,9 +182,6 @@ struct PulledCopy {
 
 struct AddLink {
   static constexpr uint8_t kType = 53;
-  // In place of `erasures`, if the record has no data and the attempt will be given up. Such a link may be
-  // answered without an entry, with the length zero. Release 0.6.0 writes it like any other.
-  static constexpr uint64_t kOnlyAsks = UINT64_MAX;
   ShardId shard = 0;
   LinkHeader header;
   Bytes record;

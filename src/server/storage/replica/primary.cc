@@ -347,7 +347,7 @@ void Primary::on_link(Address from, const AddLink& request) {
   } else if (repeated != SeqNum()) {
     added.status = AppendStatus::kTrimmed;
     added.epoch_offset.length = Offset(repeated.value);
-  } else if (request.erasures == AddLink::kOnlyAsks) {
+  } else if (request.erasures == kLinkOnlyAsks) {
     added.epoch_offset.epoch = epoch();
   } else if (const std::optional<AppendStatus> refusal = refuse_if_no_room(
                  under_way, request.tenant, kRequestCost + request.record.size(), request.record.size())) {
