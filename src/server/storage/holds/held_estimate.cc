@@ -77,7 +77,8 @@ Lookup HeldEstimate::add_sample(const Sample& sample, const Hold& hold, HeldCost
 Lookup HeldEstimate::count_stored_tags() {
   HeldFile& file = history_.holds().file();
   // While a pass goes on, the samples still count the tags that it has stored.
-  const std::array pass{file.info().number, file.info().live_bytes, history_.holds().points().copied_forward_length.value};
+  const std::array pass{file.info().number, file.info().live_bytes,
+                        history_.holds().points().copied_forward_length.value};
   if (pass == counted_pass_) return Lookup::kReady;
   std::optional<TagKey> cursor = TagKey();
   size_t seen = 0;

@@ -33,7 +33,7 @@ class HeldEstimate {
   const ShardId shard_;
   TagHistory history_;
   HeldCost cost_;
-  uint64_t stored_tags_ = 0;                    // The held ones,
+  uint64_t stored_tags_ = 0;                // The held ones,
   std::array<uint64_t, 3> counted_pass_{};  // as of the pass that this names.
   // It counts again once any of these is reached.
   Time due_time_{};

@@ -130,7 +130,9 @@ void HoldEvents::add_passed_end(const TagKey& tag, SeqNum date, Offset offset) {
   index_.add(commands_, Keys(tag).of(Filing::kPlaceOfEnd), {date, 0, {offset.value + 1, 1}});
 }
 
-void HoldEvents::add(const Sample& sample) { index_.add(commands_, sample.kind == Sample::Of::kHolds ? kHoldSamplesKey : kSamplesKey, pack(sample)); }
+void HoldEvents::add(const Sample& sample) {
+  index_.add(commands_, sample.kind == Sample::Of::kHolds ? kHoldSamplesKey : kSamplesKey, pack(sample));
+}
 
 void HoldEvents::add_crossed(const TagKey& tag, SeqNum hold, std::span<const Forgetting> forgettings) {
   for (size_t i = 0; i < forgettings.size(); ++i)

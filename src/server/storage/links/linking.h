@@ -7,8 +7,8 @@
 
 namespace metalog::storage {
 
-// In place of AddLink::erasures, if the record has no data and the attempt will be given up. Such a link may be
-// answered without an entry, with the length zero. Release 0.6.0 writes it like any other.
+// In place of AddLink::erasures, if the record has no data and the attempt will be given up. Such a link may
+// be answered without an entry, with the length zero. Release 0.6.0 writes it like any other.
 inline constexpr uint64_t kLinkOnlyAsks = UINT64_MAX;
 
 // Whether the record has a tag whose home is another shard.
