@@ -171,6 +171,7 @@ TEST_F(Owners, OldSiteThatComesBackAcknowledgesNothing) {
   for (int id = 0; id < 20; ++id) {
     EXPECT_FALSE(cluster.engine(0).call(append_of("orders", text("late", id)), 200ms).ok());
     EXPECT_FALSE(cluster.engine(0).call(Trim{SeqNum(2)}, 200ms).ok());
+    EXPECT_FALSE(cluster.engine(0).call(Read{.limit = 0}, 200ms).ok());
   }
   EXPECT_EQ(cluster.state().tail(), SeqNum(5));
   EXPECT_TRUE(cluster.state().handover().stops_log);

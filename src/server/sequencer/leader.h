@@ -25,6 +25,8 @@ class Leader {
   // Proposes what is due. Returns the next deadline, by `clock`.
   Time poll();
   void describe(Health& health) const;
+  // A standby may have later records, so no barrier may pass.
+  bool awaits_first_look() const { return first_look_.is_awaited(); }
 
  private:
   struct Sought {

@@ -45,6 +45,9 @@ class Sequencer final : public Actor {
     if (message.type == wire::Subscribe::kType && role_of(from) == Role::kStorage) raft_.on_seeker(from);
     if (message.type == wire::Subscribe::kType && !raft_.serving())
       env_.send(from, wire::NotLeading{!raft_.voter(), raft_.has_leader(), raft_.obstacle()});
+    if (leader_ && leader_->awaits_first_look() &&
+        (message.type == wire::BarrierRequest::kType || message.type == wire::WholeBarrierRequest::kType))
+      return;  // The asker repeats it.
     if (answer_probe(env_, log_.committed(), from, message) || whole_barriers_.receive(from, message)) return;
     if (const auto request = message.as<wire::BarrierRequest>()) {
       ++barriers_;

@@ -1,4 +1,4 @@
-// A cluster that starts may have been replaced by its standby while it was down. So it orders nothing until a
+// A cluster that starts may have been replaced by its standby while it was down. So it serves nothing until a
 // copier has looked at the backup's place. The wait is bounded, since no append may depend on the bucket.
 #pragma once
 
