@@ -101,6 +101,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [continuous-backup](continuous-backup.md): Streams into a bucket, a restore to any second, and erasures that reach it.
 - [standby](standby.md): Ordinary storage loops that follow the bucket, and a handover through it.
 - [kubernetes](kubernetes.md): One StatefulSet, zones by volumes, and what its probes wait for.
+- [one-owner](one-owner.md): One chain of steps says which copy of a cluster owns the backup, and which history is real.
 - [one-cut](one-cut.md): Ending a backup at an exact cut while erasures never let up.
 - [open-bugs-of-the-log](open-bugs-of-the-log.md): Options for the bugs of the log that are still open.
 

@@ -1,7 +1,7 @@
 # A standby site
 
 A restore downloads and indexes the whole log: 40 minutes at 20,000 steps a second with a day's retention (extrapolated). The aim is that another site serves within 60 s of one command, at any depth, and that a planned move loses nothing.
-[The protocol](../docs/protocol/backup.md#a-standby) has the rules.
+[The protocol](../docs/protocol/backup.md#a-standby) has the rules. This page is of release 0.6.0, and [one-owner](one-owner.md) has what changed since.
 
 ## What keeps the folders current
 | option | verdict |
