@@ -62,6 +62,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [interrupted-moves](interrupted-moves.md): Kills and full disks amid moves, rebuilds and boots, in the simulator.
 - [witnesses](witnesses.md): One more sync for each cut, so that a lost end of the metalog halts storage.
 - [panel-of-witnesses](panel-of-witnesses.md): Witnesses that keep the entries, so that the cluster mends that loss, with no further sync in a row.
+- [sound-shards](sound-shards.md): Witnesses that stop no sound shard, bear slow and damaged disks, and lose no confirmed command.
 - [packing](packing.md): Rewriting segments without the shards that have moved away.
 - [errands](errands.md): An engine that misses a function has another make its calls.
 - [object-terms](object-terms.md): The fences' offset and the offers' key, in the metalog.

@@ -34,7 +34,7 @@ That answer is a `Kept` with an end that no log has. A leader of 0.6.0 ignores i
 The new random runs then showed the same mistake in [the failover](bugs/ordering/slow-disks-chase-the-primaries-round.md).
 
 ### A file has its record twice, and is made anew when it fails
-A witness whose newest file was damaged offered the older one as if that were all. A story showed a number given out twice by that. A torn write must not make it blank, since a power cut may tear every witness's write while one node stays down.
+A witness whose newest file was damaged offered the older one as if that were all. A story showed a committed cut replaced by another entry in that way, so its numbers were free again. A torn write must not make it blank, since a power cut may tear every witness's write while one node stays down.
 
 | option | verdict |
 | --- | --- |
@@ -59,6 +59,8 @@ A file that is missing, lost, or fails a write is replaced by a rename. That nee
 | 600 engines, thousands of shards | Engines take no part. A review goes through the shards once, and chooses again only if the candidates have changed. |
 
 ## The random runs and the model
+With the confirmation's rule taken out, seeds 33 and 102 of the first 103 read a record after its trim. With a panel of nine nodes again, seeds 47 and 717 of the first 720 freeze a sound shard. Both are simulated, at bf0b2984.
+
 `witnesses.pml` has the confirmations, and a witness that falls back to an older record. It fails without either rule, and holds with them in CI's searches and in one of 14.1M states. The choice of sets and the timers aren't modelled, since safety doesn't depend on them.
 
 ## Large cuts

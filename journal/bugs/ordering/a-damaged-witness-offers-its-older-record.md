@@ -2,7 +2,7 @@
 
 **Found by:** a review of 0.6.0's code, and then shown by a story.
 
-**How it showed:** Every sequencer lost the last cut. Of its two witnesses one was late, and the other's newest file had a flipped bit. The election went on without the cut, and its number was given out again.
+**How it showed:** Every sequencer lost the last cut. Of its two witnesses one was late, and the other's newest file had a flipped bit. The election went on without the cut, and another entry took its place (simulated).
 
 **Cause:** A file with a bad checksum was taken for a torn write, which was never confirmed.
 
