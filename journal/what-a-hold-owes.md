@@ -32,4 +32,4 @@ A tag that its own last record has released owes nothing, since a trim past that
 - **Tag pages** count the owed room as taken, and give way.
 
 ## Results
-Without the change, 7 of the 12 runs of `SmallHolds` failed. With it, all pass. On real processes with disks of 32 MiB, holds of 20 bytes are refused at 29% in use, and releasing them all takes that to 41%. Before, it took them to 100%.
+Without the change, 7 of the 12 runs of `SmallHolds` failed. With it, all pass, and so do 300 runs with 100 further seeds. On real processes with disks of 32 MiB, holds of 20 bytes are refused at 29% in use, and releasing them all takes that to 41%. Before, it took them to 100%. On disks of 2 GiB in memory, 1,182,000 such holds were taken, at 12% in use, and all were released (one run). So the estimate is on the safe side, and a disk takes several times fewer tags of that size than it did.
