@@ -94,9 +94,14 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const Lane& lane, QueueSize
   }
   count.gone_upto = gone_upto;
   if (!due_ms) co_return Done();
-  if (size.oldest_time_ms == 0 || *due_ms < size.oldest_time_ms) size.oldest_time_ms = *due_ms;
   const Reply<uint64_t> backlog = co_await count_backlog(count, lane);
   if (!backlog) co_return backlog.error();
+  if (lane.delays.least_ms > 0) {
+    const Reply<uint64_t> open_due_ms = co_await earliest_open_due_ms(count, value);
+    if (!open_due_ms) co_return open_due_ms.error();
+    due_ms = std::min({*due_ms, *open_due_ms, count.earliest.due_ms().value_or(UINT64_MAX)});
+  }
+  if (size.oldest_time_ms == 0 || *due_ms < size.oldest_time_ms) size.oldest_time_ms = *due_ms;
   size.depth += *backlog;
   size.delayed += lane.delays.least_ms > 0 ? *backlog : 0;  // No take has found them due.
   for (const OpenJob& job : value.open) {
@@ -109,13 +114,35 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const Lane& lane, QueueSize
   co_return Done();
 }
 
+// A job's entry has its first due time only until it is delivered. Of those that were, one item is read.
+Task<Reply<uint64_t>> QueueGauge::earliest_open_due_ms(const Count& count, const LaneValue& value) const {
+  uint64_t due_ms = UINT64_MAX;
+  std::optional<uint64_t> first_delivered;
+  for (const OpenJob& job : value.open) {
+    if (job.seq <= count.gone_upto) continue;
+    if (job.phase == OpenJob::Phase::kWaiting && job.deliveries == 0) {
+      due_ms = std::min(due_ms, job.ms);
+    } else if (!first_delivered) {
+      first_delivered = job.seq;
+    }
+  }
+  if (!first_delivered) co_return due_ms;
+  const Reply<std::optional<client::Record>> found = co_await read_item(world_, items_, *first_delivered);
+  if (!found) co_return found.error();
+  const std::optional<client::Record>& item = *found;
+  co_return item ? std::min(due_ms, due_ms_of(*item, world_.timers.unix_ms())) : due_ms;
+}
+
 Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const Lane& lane) {
   const LaneValue& value = lane.jobs;
   // The earlier count holds only while its first item is there: an erasure takes items that are never passed.
   const client::Read probe{.tag = items_, .after = count.from, .limit = 1};
   const Reply<client::Page> first = co_await world_.read(probe);
   count.from = std::max(value.cursor, count.gone_upto);
-  if (!first || count.from >= count.upto || value.passed > count.passed_by_then) {
+  count.earliest.drop_upto(count.from);
+  if (!first || count.from >= count.upto || value.passed > count.passed_by_then ||
+      count.earliest.is_used_up()) {
+    count.earliest = {};
     count.upto = count.from;
     count.passed_by_then = value.passed;
   }
@@ -127,7 +154,9 @@ Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const Lane& lane) 
     if (!page) co_return page.error();
     for (const client::Record& item : *page) {
       count.upto = item.seq;
-      count.passed_by_then += lane.delays.has(delay_ms_of(item)) ? 1 : 0;
+      if (!lane.delays.has(delay_ms_of(item))) continue;
+      ++count.passed_by_then;
+      if (lane.delays.least_ms > 0) count.earliest.add(item.seq, due_ms_of(item, world_.timers.unix_ms()));
     }
     more = page->more;
   }

@@ -2,6 +2,7 @@
 // the backlog once, and then only what is added.
 #pragma once
 
+#include "server/objects/earliest_due.h"
 #include "server/objects/queue.h"
 #include "server/objects/queue_sizes.h"
 
@@ -35,12 +36,15 @@ class QueueGauge final : public Object {
     uint64_t from = 0;
     uint64_t upto = 0;
     uint64_t passed_by_then = 0;  // What LaneValue::passed will be when the cursor is at `upto`.
+    EarliestDue earliest;         // Of those jobs.
   };
 
   Task<Done> give_up_deleted_jobs(uint64_t upto);
   Task<Reply<Done>> add_lane(Count& count, const Lane& lane, QueueSize& size);
   // Of the items after the cursor.
   Task<Reply<uint64_t>> count_backlog(Count& count, const Lane& lane);
+  // Of a lane whose jobs have delays.
+  Task<Reply<uint64_t>> earliest_open_due_ms(const Count& count, const LaneValue& value) const;
 
   Cell cell_;
   const std::string items_;
