@@ -53,6 +53,14 @@ class Queues(ObjectCase):
         (dead,) = self.queue.dead_letters.take(wait=PATIENCE_S)
         self.assertEqual((dead.body, self.queue.take()), ({"n": 1}, []))
 
+    def test_a_dead_letter_has_no_last_attempt(self):
+        queue = Queue(self.client, self.name, lease=FOR_EVER, attempts=1)
+        queue.put("body", id="job")
+        queue.take()[0].retry()
+        letters = Queue(self.client, self.name + "/$dead", lease=FOR_EVER, attempts=1)
+        letters.take(wait=PATIENCE_S)[0].retry()
+        self.assertEqual([(letter.id, letter.attempt) for letter in letters.take()], [("job", 2)])
+
     def test_a_dead_letter_that_was_taken_can_be_put_back_under_its_id_once(self):
         queue = Queue(self.client, self.name, lease=FOR_EVER, attempts=1)
         queue.put("first", id="job")

@@ -109,6 +109,9 @@ void put_many(ObjectHost& host, Exchange& exchange) {
 void use(ObjectHost& host, Exchange& exchange, QueueRequest request, Duration wait = {},
          const std::optional<Error>& fault = {}) {
   const std::string name = exchange.query.take_needed("name");
+  // Nobody would look for a dead letter's own dead letter, so it stays until it is acknowledged.
+  if (auto* take = std::get_if<Take>(&request); take != nullptr && name.ends_with(kDeadLettersEnding))
+    take->attempts = UINT64_MAX;
   auto start = [&host, name, request = std::move(request)](Caller caller) {
     return host.objects().use_queue(std::move(caller), name, request);
   };
