@@ -255,6 +255,24 @@ TEST_F(Owners, OnlyTheRealFoldersLetARestoreClaimUnasked) {
   EXPECT_TRUE(may_claim(cluster));
 }
 
+TEST(OwnersBeforeFinalizing, StorageNodesHaltAtAPromotionThatTheMetalogCanNotTake) {
+  SoftwareRelease second = this_release();
+  second.newest = kSecondClusterVersion;
+  BucketRig rig({.has_backup = true, .release = second});
+  std::string halt;
+  rig.continuous.halt_node = [&halt](const std::string& why) { halt = why; };
+  rig.add_copiers();
+  rig.append("orders", 5);
+  SimStandby standby(rig, {});
+  ASSERT_TRUE(standby.catch_up());
+  ASSERT_TRUE(standby.handover(true).ask());
+  rig.cluster.run_for(1s);
+  EXPECT_EQ(halt, "");
+  ASSERT_TRUE(standby.handover(true).decide(standby.ticket));
+  rig.cluster.run_for(1s);
+  EXPECT_THAT(halt, HasSubstr("has been promoted"));
+}
+
 class RealHistory : public Owners {
  protected:
   // It has points at 5, 10 and 15 records.
