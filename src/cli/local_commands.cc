@@ -101,6 +101,7 @@ void print_summary(const UpFlags& flags, const Config& config, const Started& st
       config.nodes, [](const NodeConfig& node) { return node.role == Role::kEngine && node.http; });
   if (engine != config.nodes.end())
     std::cout << "Its console is at " << config.http_url(*engine) << http::kConsolePath << '\n';
+  if (!config.backup.place.url.empty()) std::cout << "It backs up to " << config.backup_place().url << '\n';
   for (const dispatcher::Function& function : config.functions)
     std::cout << "It calls " << function.url << " for the workflows " << function.prefix << "*\n";
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <filesystem>
 
 #include "server/node/config_file.h"
 
@@ -45,6 +46,22 @@ TEST(Config, IsRead) {
   EXPECT_EQ(config.path_to(config.nodes[0].dir), "/etc/metalog/q");
   EXPECT_EQ(config.path_to(config.nodes[1].dir), "/data/s");
   EXPECT_EQ(config.nodes[0].listening().text(), "[::]:1");
+}
+
+TEST(Config, PathThatOnlyAShellExpandsIsRefusedWithWhatItHasMeant) {
+  const std::string here = std::filesystem::current_path();
+  EXPECT_THAT(mistake_with("/data/s", "$HOME/s"), HasSubstr("meant " + here + "/$HOME/s"));
+  EXPECT_THAT(mistake_with("[engine]", "[backup]\nurl = '~/b'\n[engine]"),
+              HasSubstr("meant " + here + "/~/b"));
+  EXPECT_THAT(mistake_with("f = 0", "f = 0\nsecret_file = '~/s'"), HasSubstr("meant " + here + "/~/s"));
+  EXPECT_EQ(mistake_with("/data/s", "./~/s"), "no mistake");
+}
+
+TEST(Config, FlagsBackupFolderCountsFromTheWorkingFolder) {
+  Config config = *parse_config(kSound, "/etc/metalog/c.toml");
+  EXPECT_FALSE(assign_setting(config, "backup.url=~/backups"));
+  ASSERT_TRUE(assign_setting(config, "backup.url=backups"));
+  EXPECT_EQ(config.backup_place().url, std::filesystem::current_path() / "backups");
 }
 
 TEST(Config, TwoSpellingsOfOneHostOrDomainAreOneDomain) {

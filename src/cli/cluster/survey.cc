@@ -86,6 +86,7 @@ Survey Survey::of(const Result<wire::FullStatus>& answer, const LocalCluster* lo
   } else {
     const SequencerOptions options = local->config().sequencer_options();
     survey.configured = options.policy;
+    survey.backup_place = local->config().backup_place().url;
     std::string dispute = founding_dispute("the file here", options, cluster.shards.size(), cluster.f);
     if (answer && !dispute.empty()) survey.file_disputes.push_back(std::move(dispute));
     for (const NodeConfig& node : local->config().nodes) add_local_node(survey, *local, node);

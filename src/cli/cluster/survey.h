@@ -37,6 +37,7 @@ struct Survey {
   wire::ClusterStatus cluster;
   uint64_t page_bytes = 0;
   std::optional<wire::BackupStatus> backup;
+  std::string backup_place;                // By a local cluster's file.
   std::optional<Policy> configured;        // In a local cluster's file.
   std::vector<std::string> file_disputes;  // Where that file says what the cluster ignores.
   std::vector<NodeSurvey> nodes;

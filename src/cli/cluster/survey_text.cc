@@ -165,6 +165,8 @@ std::string format_text(const Survey& survey, bool all_shards) {
   }
   if (cluster.supplement.domains.size() > 1) out += line_of(cluster.supplement.domains);
   if (survey.backup) out += line_of(*survey.backup);
+  if (survey.backup && !survey.backup_place.empty())
+    out += text("It backs up to ", survey.backup_place, '\n');
   if (survey.workflows) out += line_of(*survey.workflows);
   std::vector<Row> nodes{
       {"NODE", "STATE", "RELEASE", "PID", "ADDRESS", "HTTP", "SAFE TO STOP", "LAG", "PRIMARY", "STORED"}};

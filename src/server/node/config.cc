@@ -173,7 +173,8 @@ std::optional<Mistake> find_node_mistake(const Config& config, size_t index) {
   if (node.keeps_data() && node.dir.empty()) return Mistake{index, "dir", "is missing: this role keeps data"};
   for (const auto& [key, path] :
        {std::pair{"dir", node.dir}, {"socket", node.socket}, {"pid_file", node.pid_file}}) {
-    if (const std::string flaw = flaw_of_path(path); !flaw.empty()) return Mistake{index, key, flaw};
+    if (const std::string flaw = flaw_of_path(path); !flaw.empty())
+      return Mistake{index, key, flaw + former_meaning(path, config.file)};
   }
   if (node.role == Role::kSequencer && node.loops != 1)
     return Mistake{index, "loops", "a sequencer has one loop"};
@@ -196,7 +197,8 @@ std::optional<Mistake> find_function_mistake(const Config& config) {
       return Mistake{{}, text("function[", &function - config.functions.data(), ']'), std::string(message)};
     };
     if (const auto url = http::FunctionUrl::parse(function.url); !url) return mistake(url.failure().message);
-    if (const std::string flaw = flaw_of_path(function.ca_file); !flaw.empty()) return mistake(flaw);
+    if (const std::string flaw = flaw_of_path(function.ca_file); !flaw.empty())
+      return mistake(flaw + former_meaning(function.ca_file, config.file));
     if (const Status headers = http::check_headers(function.headers); !headers)
       return mistake(headers.failure().message);
     if (const auto broken = function.prefix.empty() ? std::nullopt : broken_tag_limit(function.prefix))
@@ -329,6 +331,12 @@ Status assign_setting(Config& config, Bytes assignment) {
     const Bytes value = assignment.substr(key.size() + 1);
     if (const std::string flaw = known->flaw_of(value); !flaw.empty()) return Failure{text(key, ": ", flaw)};
     known->field(config) = value;
+    // A flag's path counts from the working folder. The file's would count from the cluster's own.
+    if (BucketPlace& place = config.backup.place; key == "backup.url" && !value.empty() && !place.is_s3()) {
+      std::error_code error;
+      place.url = std::filesystem::absolute(place.url, error);
+      if (error) return Failure{text(key, ": can't find the working folder: ", error.message())};
+    }
     return {};
   }
   const auto* found = std::ranges::find(kSettings, key, &Setting::key);
@@ -348,7 +356,7 @@ std::optional<Mistake> find_mistake(const Config& config) {
     if (auto mistake = find_node_mistake(config, i)) return mistake;
   }
   if (const std::string flaw = flaw_of_path(config.secret_file); !flaw.empty())
-    return Mistake{{}, "cluster.secret_file", flaw};
+    return Mistake{{}, "cluster.secret_file", flaw + former_meaning(config.secret_file, config.file)};
   if (config.backup.place.url.empty() && config.backup != BackupConfig())
     return Mistake{{}, "backup.url", "is missing"};
   if (auto mistake = find_double_use(config)) return mistake;

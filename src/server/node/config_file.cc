@@ -7,6 +7,7 @@
 #include <iomanip>
 
 #include "server/node/files.h"
+#include "server/node/local_path.h"
 #include "server/node/spelling.h"
 
 namespace metalog {
@@ -102,7 +103,7 @@ Status read_setting(Config& config, Bytes table, const std::string& key, const t
       known != text_settings().end()) {
     if (Status read = read_text(value, known->field(config)); !read) return read;
     const std::string flaw = known->flaw_of(known->get(config));
-    return flaw.empty() ? Status() : Failure{flaw};
+    return flaw.empty() ? Status() : Failure{flaw + former_meaning(known->get(config), config.file)};
   }
   const auto found = std::ranges::find(settings(), key, &Setting::key);
   if (found == settings().end()) return Failure{text("unknown key ([", table, "] has ", keys_of(table), ")")};
