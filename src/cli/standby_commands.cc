@@ -111,7 +111,7 @@ Result<StandbyMark> own_mark(const Target& target) {
   return *oldest;
 }
 
-Status check_readiness(const Target& target, const StandbyMark& mark) {
+Status check_readiness(const Target& target, const StandbyMark& mark, backup::Bucket& bucket) {
   for (const NodeConfig& node : target.nodes) {
     if (lock_node(target.config, node)) return Failure{"`metalog standby` isn't running for " + node.name};
   }
@@ -119,15 +119,44 @@ Status check_readiness(const Target& target, const StandbyMark& mark) {
   if (mark.current_ms == 0) return Failure{"the standby has yet to catch up"};
   const uint64_t lag_ms = std::max(unix_time_ms(), mark.current_ms) - mark.current_ms;
   if (lag_ms > kLongestLagMs) return Failure{text("the standby is ", lag_ms / 1000, " s behind the backup")};
+  // The backup itself may be far behind the log.
+  const Result<Goal> newest = backup::newest_point(bucket);
+  if (!newest) return Failure{"can't read the backup: " + newest.failure().message};
   std::cout << "This host's standby is " << std::fixed << std::setprecision(1)
-            << static_cast<double>(lag_ms) / 1000 << " s behind the backup." << std::endl;
+            << static_cast<double>(lag_ms) / 1000 << " s behind the backup, which has the log through record "
+            << newest->point.state.tail() << ", as of " << format_time(newest->point.time_ms()) << '.'
+            << std::endl;
   return {};
+}
+
+// The decision stops the old site for good, so it waits for a standby that can get to its point.
+Status check_can_end(const StandbyMark& mark) {
+  if (mark.problem.empty() || mark.problem == backup::kDisputed) return {};
+  return Failure{
+      text("can't promote, since the standby was held up when it last ran: ", mark.problem,
+           ". Run this again once `metalog standby` says that it goes on, or use `metalog restore`")};
+}
+
+Failure unfinished(const Failure& cause) {
+  return {
+      "the handover is unfinished, and the old site may stay stopped until you run this again, or with "
+      "--cancel: " +
+      cause.message};
+}
+
+// An asking that has failed may land at any time. Only a repeat that succeeds settles it.
+Status ask(backup::Handover& handover, Time deadline) {
+  for (;; std::this_thread::sleep_for(kLookAgain)) {
+    const Status asked = handover.ask();
+    if (asked) return {};
+    if (!handover.may_have_asked()) return Failure{"can't promote: " + asked.failure().message};
+    if (monotonic_now() >= deadline) return unfinished(asked.failure());
+  }
 }
 
 // It leaves the old site stopped only if the standby is promoted, or if the bucket can't be reached.
 Result<Goal> await_decision(backup::Bucket& bucket, backup::Handover& handover, const backup::Ticket& ticket,
-                            Duration timeout) {
-  const Time deadline = monotonic_now() + timeout;
+                            Time deadline) {
   for (bool is_decided = false;; std::this_thread::sleep_for(kLookAgain)) {
     Result<std::optional<Goal>> goal = handover.decide(ticket);
     if (goal && *goal) return std::move(**goal);
@@ -143,10 +172,7 @@ Result<Goal> await_decision(backup::Bucket& bucket, backup::Handover& handover, 
     }
     is_decided = cancelled.failure().error_number == EALREADY;
     if (is_decided) continue;
-    return Failure{
-        "the handover is unfinished, and the old site may stay stopped until you run this again, or with "
-        "--cancel: " +
-        cancelled.failure().message};
+    return unfinished(cancelled.failure());
   }
 }
 
@@ -165,9 +191,8 @@ Status run_promote(const PromoteFlags& flags) {
   if (!target) return target.failure();
   const Result<StandbyMark> mark = own_mark(*target);
   if (!mark) return mark.failure();
-  if (!flags.force) {
-    if (Status ready = check_readiness(*target, *mark); !ready || flags.check) return ready;
-  }
+  Status ready = flags.force ? check_can_end(*mark) : check_readiness(*target, *mark, **bucket);
+  if (!ready || flags.check) return ready;
   const backup::Site site(target->config.cluster, target->config.sequencer_options());
   const auto sequencer = std::ranges::find(target->nodes, Role::kSequencer, &NodeConfig::role);
   if (sequencer == target->nodes.end())
@@ -177,12 +202,12 @@ Status run_promote(const PromoteFlags& flags) {
   using Mode = backup::Handover::Mode;
   const Mode mode = flags.takes_over ? Mode::kTakingOver : flags.force ? Mode::kForced : Mode::kPlanned;
   backup::Handover handover(**bucket, site, *mark->position, mode);
-  if (Status asked = handover.ask(); !asked) return Failure{"can't promote: " + asked.failure().message};
+  const Time deadline = monotonic_now() + std::chrono::seconds(flags.timeout_seconds);
+  if (Status asked = ask(handover, deadline); !asked) return asked;
   if (!flags.force)
     std::cout << "The old site is asked to stop. If this is interrupted, run it again, or with --cancel."
               << std::endl;
-  const Result<Goal> goal =
-      await_decision(**bucket, handover, ticket, std::chrono::seconds(flags.timeout_seconds));
+  const Result<Goal> goal = await_decision(**bucket, handover, ticket, deadline);
   if (!goal) return goal.failure();
   if (Status own = check_ticket(target->config, target->nodes, backup::Ticket::of(site, *goal->decision));
       !own)

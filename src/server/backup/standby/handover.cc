@@ -156,6 +156,7 @@ Status Handover::ask() {
     return Failure{"the backup is making a new full copy, and the log would be stopped until that is whole"};
   if (const auto history = with_later_history(bucket_, goal->point, false); !history)
     return history.failure();
+  may_have_asked_ = true;
   return add_step(bucket_, steps, goal->point.state, {.kind = Kind::kAsked});
 }
 

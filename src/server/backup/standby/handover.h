@@ -58,6 +58,8 @@ class Handover {
 
   // Tells the cluster to stop its log, unless the promotion could only fail. A repeat does no harm.
   Status ask();
+  // Even a failed `ask` may have reached the bucket, or reach it later.
+  bool may_have_asked() const { return may_have_asked_; }
   // After `ask`. It fixes the point for all hosts, for good. Empty while the final point is still to come.
   // The ticket must be durable.
   Result<std::optional<Goal>> decide(const Ticket& ticket);
@@ -70,6 +72,7 @@ class Handover {
   const Position own_;
   const Mode mode_;
   Place known_;
+  bool may_have_asked_ = false;
 };
 
 }  // namespace metalog::backup
