@@ -1,5 +1,7 @@
 // The contract of a Bucket, and what the S3 one makes of a store's answers.
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -14,6 +16,7 @@
 namespace metalog {
 namespace {
 
+namespace fs = std::filesystem;
 using backup::Bucket;
 using testing::ElementsAre;
 using testing::HasSubstr;
@@ -40,11 +43,50 @@ TEST(Buckets, SimulatedOneKeepsTheContract) {
   expect_contract(bucket);
 }
 
-TEST(Buckets, FolderKeepsTheContract) {
-  const auto folder = std::filesystem::temp_directory_path() / text("metalog-bucket-", random_id());
-  expect_contract(*make_folder_bucket(folder));
-  EXPECT_TRUE(std::filesystem::is_empty(folder / "drafts"));
-  std::filesystem::remove_all(folder);
+class FolderBucket : public testing::Test {
+ protected:
+  FolderBucket() { CHECK(bucket->make_place().ok()); }
+  ~FolderBucket() override { fs::remove_all(folder); }
+
+  const fs::path folder = fs::temp_directory_path() / text("metalog-bucket-", random_id());
+  const std::unique_ptr<Bucket> bucket = make_folder_bucket(folder);
+};
+
+TEST_F(FolderBucket, KeepsTheContract) {
+  expect_contract(*bucket);
+  EXPECT_TRUE(fs::is_empty(folder / "drafts"));
+}
+
+TEST_F(FolderBucket, ThatHasGoneIsNeitherMadeAgainNorTakenForEmpty) {
+  ASSERT_TRUE(bucket->put("a/1", "first", ""));
+  fs::remove_all(folder);
+  EXPECT_THAT(make_folder_bucket(folder)->put("a/2", "second", "").failure().message,
+              HasSubstr("is missing"));
+  EXPECT_FALSE(fs::exists(folder));
+  EXPECT_EQ(bucket->get("a/1", Bucket::kWhole).failure().error_number, EIO);
+  EXPECT_FALSE(bucket->list("a", "", 1));
+  EXPECT_FALSE(bucket->remove("a/1"));
+  fs::create_directory(folder);
+  EXPECT_TRUE(bucket->put("a/2", "second", ""));
+}
+
+TEST_F(FolderBucket, RemovesOnlyOldDrafts) {
+  for (const char* key : {"drafts/old", "drafts/young"}) ASSERT_TRUE(bucket->put(key, "secret", ""));
+  fs::last_write_time(folder / "drafts/old", fs::file_time_type::clock::now() - 1h);
+  EXPECT_TRUE(bucket->remove_abandoned());
+  EXPECT_THAT(*list_all(*bucket, "drafts"), ElementsAre("young"));
+}
+
+TEST_F(FolderBucket, GivesWhatRootWritesToItsOwner) {
+  constexpr uid_t kOwner = 65534;
+  if (chown(folder.c_str(), kOwner, kOwner) != 0) GTEST_SKIP() << "it needs root";
+  ASSERT_TRUE(bucket->put("a/b/1", "first", ""));
+  ASSERT_TRUE(bucket->put("a/b/1", "second", bucket->get("a/b/1", Bucket::kWhole)->version));
+  for (const auto& entry : fs::recursive_directory_iterator(folder)) {
+    struct stat found {};
+    ASSERT_EQ(stat(entry.path().c_str(), &found), 0);
+    EXPECT_EQ(found.st_uid, kOwner) << entry.path();
+  }
 }
 
 TEST(Buckets, GivesTheLastPagesOfErasuresWithoutListingAll) {

@@ -69,6 +69,110 @@ TEST_F(Continuous, BeginsWithWhatTrimsHaveLeft) {
   expect_exact_point();
 }
 
+TEST_F(Continuous, KeepsToNoRateButAFixedOne) {
+  append("orders", 300, 1000);
+  continuous.copying.bytes_per_second = 1000;
+  continuous.copying.speeds_up = false;
+  Host& copier = add_copier();
+  cluster.run_for(2s);
+  EXPECT_LT(bucket.size_bytes(), 50'000);
+  continuous.copying.speeds_up = true;
+  copier.crash();
+  copier.boot();
+  cluster.run_for(2s);
+  EXPECT_EQ(find()->name().tail, client().tail());
+}
+
+class ContinuousWithSlowBases : public Continuous {
+ protected:
+  static constexpr size_t kHeldBytes = 2 * kMiB;  // On each shard.
+  static constexpr ShardId kShards = 3;
+
+  ContinuousWithSlowBases() : Continuous({.shards = kShards, .id_grace_records = 0}) {
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      const std::string tag = cluster.tag_on(shard, "held");
+      CHECK(client().append(tag, "hold", {.hold = wire::HoldChange::kHold}).ok());
+      append(tag, 128, kHeldBytes / 128);
+    }
+    work();
+    cluster.run_for(16s);
+    continuous.trim_delay = 1h;
+    add_copiers();
+    CHECK(cluster.run_until("a life", [this] { return !bucket.keys_with("/points/").empty(); }));
+    // Each call of the bucket outlasts a replica's patience.
+    for (Host* copier : copiers) copier->disk().options.min_latency = copier->disk().options.max_latency = 3s;
+  }
+
+  void work() {
+    for (ShardId shard = 0; shard < kShards; ++shard) append(cluster.tag_on(shard), 1, 10);
+    trim(client().tail() + 1);
+  }
+};
+
+TEST_F(ContinuousWithSlowBases, CopiesEachOnlyOnceThoughTrimsPassIt) {
+  while (!find()) {
+    ASSERT_LT(bucket.size_bytes(), kShards * kHeldBytes + kMiB);
+    work();
+  }
+  expect_exact_point();
+}
+
+TEST_F(ContinuousWithSlowBases, KnowsNoLagWhileNoPointIsWhole) {
+  cluster.run_for(10s);
+  ASSERT_LT(bucket.size_bytes(), kHeldBytes);
+  cluster.drop({.types = {storage::Pulled::kType}, .to = {copiers.begin(), copiers.end()}});
+  for (ShardId shard = 0; shard < kShards; ++shard) append(cluster.tag_on(shard), 1, 10);
+  cluster.run_for(90s);
+  ASSERT_GT(bucket.size_bytes(), kShards * kHeldBytes);
+  ASSERT_FALSE(find());
+  for (const Host* copier : copiers) EXPECT_FALSE(report_of(*copier).lags.at(0).is_known);
+}
+
+TEST(ContinuousBehindTrims, GetsItsLogKeptWhileThereIsRoom) {
+  BucketRig rig(
+      {.f = 0, .storage_nodes = 1, .shards = 1, .log = {.segment_bytes = 8 * kMiB}, .id_grace_records = 0});
+  rig.continuous.copying = {.bytes_per_second = kMiB, .speeds_up = false};
+  rig.add_copier();
+  rig.append("orders", 20, 900'000);
+  rig.trim(rig.cluster.engine(0).tail() + 1);
+  rig.append("orders", 160, 900'000);
+  rig.cluster.run_for(2s);
+  EXPECT_GT(rig.cluster.storage(0).host().metric("log_stored_bytes"), 180 * 900'000);
+}
+
+TEST_F(Continuous, UnreadableObjectStaysAProblemUntilItIsRead) {
+  continuous.keep = 800ms;
+  const Host& copier = add_copier();
+  for (int round = 0; round < 10; ++round) {
+    append(cluster.tag_on(0), 1);
+    ASSERT_TRUE(catch_up());
+  }
+  bucket.faults.unreadable_key = "life-1/stream-0/" + backup::name_of(2);
+  ASSERT_TRUE(cluster.run_until("a check", [&] { return !report_of(copier).problem.empty(); }));
+  for (int round = 0; round < 30; ++round, cluster.run_for(100ms))
+    ASSERT_THAT(report_of(copier).problem, HasSubstr("archived"));
+  bucket.heal();
+  cluster.run_for(4s);
+  EXPECT_EQ(report_of(copier).problem, "");
+}
+
+TEST_F(Continuous, SoonMissesOneLostObjectOfMany) {
+  add_copier();
+  for (int round = 0; round < 50; ++round, cluster.run_for(continuous.interval)) append(cluster.tag_on(0), 1);
+  ASSERT_EQ(bucket.objects.erase("life-1/stream-0/" + backup::name_of(20)), 1);
+  cluster.run_for(40 * continuous.interval);
+  EXPECT_EQ(lives(), 2);
+  expect_exact_point();
+}
+
+TEST_F(Continuous, LeavesASingleBackupsFolderAlone) {
+  bucket.objects[backup::kManifestName] = "single";
+  const Host& copier = add_copier();
+  cluster.run_for(1s);
+  EXPECT_THAT(report_of(copier).problem, HasSubstr("holds a single backup"));
+  EXPECT_THAT(bucket.objects, SizeIs(1));
+}
+
 TEST_F(Continuous, MergesTheSmallObjectsOfALogThatIsNeverTrimmed) {
   continuous.keep = 1s;
   continuous.most_small_objects = 20;
@@ -364,6 +468,16 @@ TEST_F(ContinuousInTheCluster, OnlyTheWaitForAnErasureWaitsForTheBucket) {
   expect_exact_point();
 }
 
+TEST_F(ContinuousInTheCluster, MakesItsPlaceOnlyUntilItHasClaimedOne) {
+  Host& copier = add_copier(cluster, "storage0");
+  cluster.run_for(1s);
+  ASSERT_EQ(bucket.places_made, 1);
+  copier.crash();
+  copier.boot();
+  cluster.run_for(1s);
+  EXPECT_EQ(bucket.places_made, 1);
+}
+
 TEST_F(ContinuousInTheCluster, NoticesNodesThatWriteToDifferentPlaces) {
   add_copier(cluster, "storage0");
   SimBucket own_disk(1);
@@ -546,12 +660,32 @@ TEST_F(ContinuousAfterARestore, ErasuresReachTheOldLifeOrRefuseIt) {
   EXPECT_FALSE(strands_erasures(in_first_life(only_ann)));
   EXPECT_EQ(restored("ann", in_first_life(only_ann)).error, wire::ErrorCode::kTrimmed);
   EXPECT_TRUE(strands_erasures(in_first_life(with_eve)));
-  target.run_for(1s);
-  EXPECT_EQ(std::ranges::count_if(
-                bucket.objects,
-                [](const auto& item) { return item.second.find("home of ann") != std::string::npos; }),
-            1)
-      << "only her lost record is left";
+}
+
+TEST_F(ContinuousAfterARestore, OldLifeGoesAfterASweepsIntervalOnceAnErasureWaits) {
+  continuous.sweep_interval = 2s;
+  const Host& copier = add_copier(target);
+  ASSERT_TRUE(catch_up(target));
+  target.run_for(5s);
+  ASSERT_THAT(bucket.keys_with("life-1/"), testing::Not(IsEmpty()));
+  bucket.objects.at("lives/" + backup::name_of(1)).back() ^= 1;
+  target.engine(0).erase_and_wait({"ann", SeqNum(2)});
+  ASSERT_TRUE(target.run_until("the sweep", [&] {
+    return report_of(copier).listed_erasures == 1 && report_of(copier).unswept_erasures == 0;
+  }));
+  EXPECT_FALSE(bucket.has_bytes("home of ann"));
+  EXPECT_THAT(bucket.keys_with("life-1/"), IsEmpty());
+  EXPECT_THAT(restored("bob").records, SizeIs(1));
+}
+
+TEST_F(ContinuousAfterARestore, OldLifeStaysUntilTheNewOneIsWhole) {
+  continuous.sweep_interval = 1s;
+  Host& copier = add_copier(target);
+  target.drop({.types = {storage::Pulled::kType}, .to = {&copier}});
+  target.engine(0).erase_and_wait({"ann", SeqNum(2)});
+  target.run_for(5s);
+  EXPECT_EQ(report_of(copier).unswept_erasures, 1);
+  EXPECT_EQ(find()->id().life, 1);
 }
 
 TEST_F(ContinuousAfterARestore, OldClusterStopsAndItsLifeExpires) {

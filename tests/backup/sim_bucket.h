@@ -19,6 +19,7 @@ class SimBucket final : public backup::Bucket {
     double late_chance = 0;         // The call fails, and the change happens during a later one.
     bool ignores_conditions = false;
     bool refuses_erasures = false;
+    std::string unreadable_key;
   };
 
   explicit SimBucket(uint64_t seed) : random_(seed) {}
@@ -28,6 +29,10 @@ class SimBucket final : public backup::Bucket {
   Status remove(const std::string& key) override;
   Result<std::vector<std::string>> list(const std::string& folder, const std::string& after,
                                         size_t limit) override;
+  Status make_place() override {
+    ++places_made;
+    return {};
+  }
   size_t reads_ahead() const override { return 0; }
 
   // Ends the faults, and lets the late changes happen.
@@ -43,6 +48,7 @@ class SimBucket final : public backup::Bucket {
   std::function<void(const std::string& key)> before_replacing;
   uint64_t changes = 0;  // Calls of `put` and `remove`.
   uint64_t reads = 0;
+  uint64_t places_made = 0;
 
  private:
   Status admit();

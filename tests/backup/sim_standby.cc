@@ -37,8 +37,8 @@ SimStandby::SimStandby(BucketRig& rig, ClusterOptions shape)
         machine.report = report;
         machine.position = report.position;
       };
-      return backup::make_follower(
-          env, {rig_.bucket, site_, *machine.supply, *machine.position, rig_.continuous.interval, note});
+      return backup::make_follower(env, {rig_.bucket, site_, *machine.supply, *machine.position,
+                                         rig_.continuous.interval, note, least_skipped_bytes});
     };
     machine.follower =
         &world_.add_host(node->member.name + "-follower", make_address(Role::kEngine, machines.size()), make);

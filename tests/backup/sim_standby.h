@@ -47,6 +47,7 @@ class SimStandby {
   const backup::Ticket ticket =
       backup::Ticket::draw(cluster.sequencer(0).member.name, cluster.options().seed);
   std::deque<Machine> machines;
+  uint64_t least_skipped_bytes = 32 * kMiB;
   std::vector<std::string> flaws;  // For which a machine has copied the backup anew.
 
  private:

@@ -184,6 +184,35 @@ TEST_F(Standby, PurgesErasedDataAndFreesTrimmedLog) {
   EXPECT_THAT(standby.flaws, IsEmpty());
 }
 
+TEST_F(Standby, CopiesAnewInPlaceOfFetchingMuchTrimmedLog) {
+  standby.least_skipped_bytes = 100 * kKiB;
+  const auto miss = [this](size_t records, bool is_trimmed) {
+    append("orders", records, 2000);
+    if (is_trimmed) trim(client().tail() + 1);
+    cluster.run_for(20s);
+    for (SimStandby::Machine& machine : standby.machines) standby.restart(machine, Ending::kCrash);
+    ASSERT_TRUE(standby.catch_up());
+  };
+  miss(300, false);
+  miss(20, true);
+  EXPECT_THAT(standby.flaws, IsEmpty());
+  miss(300, true);
+  EXPECT_THAT(standby.flaws, SizeIs(standby.machines.size()));
+  EXPECT_THAT(standby.flaws, Contains(HasSubstr("has been trimmed")));
+  expect_exact_promotion(false);
+}
+
+TEST_F(Standby, AskingThatFailsSaysWhetherItMayHaveLanded) {
+  backup::Handover handover = standby.handover(false);
+  bucket.faults.is_down = true;
+  EXPECT_FALSE(handover.ask() || handover.may_have_asked());
+  bucket.faults = {.lost_answer_chance = 1};
+  EXPECT_FALSE(handover.ask());
+  EXPECT_TRUE(handover.may_have_asked());
+  bucket.heal();
+  EXPECT_TRUE(await_stop());
+}
+
 TEST_F(Standby, HostThatWasDownJoinsAtThePromotionsPoint) {
   SimStandby::Machine& late = standby.machines.back();
   late.follower->crash();

@@ -84,7 +84,7 @@ bool read_all(sim::SimBucket& bucket) {
   (void)point->strands_erasures();
   const bool is_whole = point->download({.is_wanted = [](ShardId) { return true; }}).ok();
   const Life life = *read_life(bucket, 1);
-  const SweepTargets targets(*read_pages(bucket, life, 0), life, point->outline().state);
+  const SweepTargets targets(*read_pages(bucket, life, 0), life, point->outline().state, 0, UINT64_MAX);
   for (const uint64_t number : {1, 2}) {
     if (const auto object = read_object(bucket, life, 0, number, Upto::kTags))
       (void)targets.sweep(bucket, life, 0, *object);

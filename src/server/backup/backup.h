@@ -28,6 +28,7 @@ struct BackupOptions {
   // From each storage loop. Reading old batches takes about 5 ns a byte there, so this is 3% of its time.
   uint64_t bytes_per_second = 6 * kMiB;
   // It goes faster to outrun the log, while few records are appended, and for a shard that trims overtake.
+  // A continuous backup then has no rate at all.
   bool speeds_up = true;
   bool reread = true;           // Otherwise only the sizes of the folder's pieces are checked.
   Duration timeout = 60s;       // It gives up after so long without progress.

@@ -76,8 +76,9 @@ void Shared::note_progress() {
   for (const auto& [loop, source] : sources) progressed_at = std::max(progressed_at, source.rested_at());
 }
 
-ShardCopy::ShardCopy(Shared& shared, ShardId shard, ChunkSink& sink, std::optional<Offset> from)
-    : shared_(shared), shard_(shard), job_(shared.env), sink_(&sink) {
+ShardCopy::ShardCopy(Shared& shared, ShardId shard, ChunkSink& sink, std::optional<Offset> from,
+                     Address first_source)
+    : shared_(shared), shard_(shard), job_(shared.env), sink_(&sink), source_(first_source) {
   if (from) {
     manifest_.base.extent.length = *from;
     stage_ = Stage::kLog;
@@ -102,11 +103,6 @@ void ShardCopy::receive(Address from, const Message& message) {
   if (const auto page = message.as<storage::PulledErased>()) on_erased(from, *page, size_bytes);
 }
 
-void ShardCopy::set_paced(bool is_paced) {
-  if (is_paced != is_paced_) drop_request();
-  is_paced_ = is_paced;
-}
-
 Time ShardCopy::poll(Offset target) {
   target_ = target;
   if (!job_.running() && stage_ == Stage::kChecking) check_next_piece();
@@ -120,12 +116,20 @@ Time ShardCopy::poll(Offset target) {
   return poll_request();
 }
 
+void ShardCopy::remind() {
+  if (source_ == Address{} || (stage_ != Stage::kMarkers && stage_ != Stage::kLog)) return;
+  const Offset from = stage_ == Stage::kLog ? manifest_.end() : markers_.next.base.extent.length;
+  shared_.env.send(source_, storage::BackupPull{shard_, shared_.state.incarnations().current_in_short(),
+                                                storage::Pull{shard_, from, 0}});
+  ++reminders_;
+}
+
 Time ShardCopy::poll_request() {
   const Time now = shared_.env.now;
   if (now < paused_until_) return paused_until_;
   if (request_ && now >= give_up_at()) try_elsewhere();
   if (source_ == Address{}) choose_first_source();
-  Source& source = shared_.source(source_, is_paced_);
+  Source& source = shared_.source(source_);
   if (!request_) request_ = Request{source.line_up(), now};
   if (!request_->sent_at && source.may_ask(request_->place)) {
     ask();
@@ -138,7 +142,7 @@ Time ShardCopy::poll_request() {
 
 // While a loop sends other answers, this one may be behind them, and another copy would only queue too.
 Time ShardCopy::give_up_at() const {
-  const Source& source = shared_.source(source_, is_paced_);
+  const Source& source = shared_.source(source_);
   const bool passed_over = request_->sent_at && source.has_passed_over(*request_->sent_at);
   const Time since = passed_over ? request_->since : std::max(request_->since, source.silent_since());
   // On a slow link, it may also be behind those of other loops.
@@ -146,7 +150,7 @@ Time ShardCopy::give_up_at() const {
 }
 
 void ShardCopy::drop_request() {
-  if (request_) shared_.source(source_, is_paced_).leave(request_->place);
+  if (request_) shared_.source(source_).leave(request_->place);
   request_.reset();
 }
 
@@ -233,8 +237,9 @@ void ShardCopy::enter(Stage stage) {
 void ShardCopy::choose_first_source() {
   const ShardState& shard = shared_.state.shard(shard_);
   source_ = std::ranges::min(shard.replicas, {}, [&](Address replica) {
+    const auto asked = shared_.first_sources.find(replica);
     return std::tuple(with_loop(replica, 0) != shared_.own_node, replica == shard.primary,
-                      shared_.first_sources[replica]);
+                      asked == shared_.first_sources.end() ? 0 : asked->second);
   });
   ++shared_.first_sources[source_];
 }
@@ -270,16 +275,18 @@ void ShardCopy::try_elsewhere() {
 void ShardCopy::charge(Address from, size_t size_bytes, bool was_read) {
   const BackupOptions& options = shared_.options;
   const uint64_t least_bytes = was_read ? options.chunk_bytes / kLeastPartOfChunk : 0;
-  const uint64_t cost =
-      !is_paced_ || shared_.chase.lifts_rate() ? 0 : std::max<uint64_t>(size_bytes, least_bytes);
+  // A stream that is behind leaves the cluster without a backup, so no guess at the log's growth slows it.
+  const bool is_free = (sink_ != nullptr && options.speeds_up) || shared_.chase.lifts_rate();
+  const uint64_t cost = is_free ? 0 : std::max<uint64_t>(size_bytes, least_bytes);
   const unsigned doublings = options.speeds_up ? overtaken_ + (shared_.quiet ? kQuietDoublings : 0) : 0;
   const uint64_t needed = options.speeds_up ? kTimesTheLogsGrowth * shared_.growth_bytes_per_second : 0;
-  shared_.source(from, is_paced_)
-      .on_answer(Duration(1s) * cost / std::max(options.bytes_per_second, needed) / (1 << doublings));
+  shared_.source(from).on_answer(Duration(1s) * cost / std::max(options.bytes_per_second, needed) /
+                                 (1 << doublings));
 }
 
 void ShardCopy::on_pulled(Address from, const storage::Pulled& pulled, size_t size_bytes) {
   charge(from, size_bytes, !pulled.batches.empty());
+  if (reminders_ > 0 && pulled.batches.empty() && !pulled.base) return void(--reminders_);
   const bool probed = stage_ == Stage::kProbing && pulled.from == manifest_.base.extent.length;
   const bool continues = stage_ == Stage::kLog && pulled.from == manifest_.end();
   if (job_.running() || (!probed && !continues) || shared_.erasures.outdates(pulled.erasures)) return;

@@ -29,14 +29,12 @@ void add_erasure(Erasures& erasures, const Erasure& next, const State& state);
 // What the copies of all shards share.
 struct Shared {
   void fail(const Failure& why) { failure = failure.value_or(why); }
-  Source& source(Address loop, bool is_paced) {
-    return sources.try_emplace({loop, is_paced}, env, loop).first->second;
-  }
+  Source& source(Address loop) { return sources.try_emplace(loop, env, loop).first->second; }
   // The wait for the rate that follows doesn't count toward the timeout.
   void note_progress();
   // After each change of the State.
   void follow_erasures();
-  // Once a second: so many records were appended to the shards that are copied.
+  // Once a second, for a single backup: so many records were appended.
   void note_growth(uint64_t records);
   // Before the copies are polled.
   void look_at_link();
@@ -45,7 +43,7 @@ struct Shared {
   const BackupOptions& options;
   const State& state;
   Address own_node{};  // Its replicas are asked first.
-  std::map<std::pair<Address, bool>, Source> sources;
+  std::map<Address, Source> sources;
   std::map<Address, size_t> first_sources;  // For how many shards a loop was asked first.
   bool quiet = false;                       // Few records are being appended.
   uint64_t growth_bytes_per_second = 0;     // Of the log, for each source.
@@ -68,8 +66,9 @@ class ShardCopy {
   ShardCopy(Shared& shared, ShardId shard, ShardManifest manifest)
       : shared_(shared), shard_(shard), manifest_(std::move(manifest)), job_(shared.env) {}
   // Copies the log from `from` on, and is of no more use once it lacks markers. Without `from`, it copies the
-  // markers of some replica. Either may be destroyed at any time.
-  ShardCopy(Shared& shared, ShardId shard, ChunkSink& sink, std::optional<Offset> from);
+  // markers of some replica. Either may be destroyed at any time, and keeps only to a fixed rate.
+  ShardCopy(Shared& shared, ShardId shard, ChunkSink& sink, std::optional<Offset> from,
+            Address first_source = {});
   ShardCopy(const ShardCopy&) = delete;
   ~ShardCopy() { drop_request(); }
 
@@ -89,12 +88,14 @@ class ShardCopy {
   }
 
   bool is_probing() const { return stage_ == Stage::kProbing; }
-  // One that isn't paced neither keeps to the rate, nor waits for those that do.
-  void set_paced(bool is_paced);
+  // The replica that it asks. The one that gives the markers keeps the log that follows them.
+  Address source() const { return source_; }
 
   void receive(Address from, const Message& message);
   // It copies the log up to `target`, which is an ordered length. Returns when to call it again.
   Time poll(Offset target);
+  // In place of `poll`, while the sink takes no more. Its replica then goes on keeping the log for it.
+  void remind();
 
  private:
   enum class Stage {
@@ -153,7 +154,6 @@ class ShardCopy {
   ShardManifest manifest_;
   Job job_;
   ChunkSink* const sink_ = nullptr;
-  bool is_paced_ = true;
   Stage stage_ = Stage::kChecking;
   size_t checked_ = 0;  // Pieces.
   MarkerCopy markers_;
@@ -166,6 +166,7 @@ class ShardCopy {
   Time paused_until_{};
   unsigned failures_ = 0;  // In a row.
   unsigned overtaken_ = 0;
+  unsigned reminders_ = 0;  // That have no answer yet.
 };
 
 }  // namespace metalog::backup

@@ -8,7 +8,7 @@
 
 namespace metalog {
 
-// The first `put` makes the folder.
+// What root writes there belongs to the folder's owner.
 std::unique_ptr<backup::Bucket> make_folder_bucket(std::string path);
 
 }  // namespace metalog

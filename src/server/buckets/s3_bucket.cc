@@ -37,6 +37,9 @@ constexpr std::array kCauses{
     Cause{"AccessDenied",
           "the key may not do this, or the bucket locks its objects. A backup needs to list, get, put and "
           "delete"},
+    Cause{"InvalidObjectState",
+          "an object has been archived, so no restore can read it. Take the bucket's rule out, and bring its "
+          "objects back or delete them"},
     Cause{"NoSuchBucket", "there is no such bucket"},
     Cause{"RequestTimeTooSkewed", "this machine's clock is too far from the store's"},
     Cause{"PermanentRedirect", "the bucket is in another region"},

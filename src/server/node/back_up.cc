@@ -22,12 +22,6 @@ Result<Fd> lock_backups(const std::string& folder) {
                               : system_failure("can't lock " + path);
 }
 
-// A restore couldn't tell which of the two is meant.
-Status refuse_if_there(const std::string& folder, const char* name, const char* kind) {
-  if (access(text(folder, '/', name).c_str(), F_OK) != 0) return {};
-  return Failure{text(folder, " holds a ", kind, " backup, and is left as it is: back up into another")};
-}
-
 // Gives the newest State, once a barrier has shown that it is.
 class StateReader final : public Actor, private Feed::Listener {
  public:
@@ -54,7 +48,9 @@ class StateReader final : public Actor, private Feed::Listener {
 }  // namespace
 
 Result<BackupSummary> back_up(const ClusterAccess& source, const std::string& folder, BackupOptions options) {
-  if (Status free = refuse_if_there(folder, backup::kLivesFolder, "continuous"); !free) return free.failure();
+  // A restore couldn't tell which of the two is meant.
+  if (access(text(folder, '/', backup::kLivesFolder).c_str(), F_OK) == 0)
+    return Failure{folder + " holds a continuous backup, and is left as it is: back up into another"};
   raise_file_limit();
   Visitor visitor("backup");
   if (Status connected = visitor.connect(source); !connected) return connected.failure();
@@ -77,9 +73,6 @@ Result<BackupSummary> back_up(const ClusterAccess& source, const std::string& fo
 }
 
 Status follow(const ClusterAccess& source, const BucketPlace& place, ContinuousOptions options) {
-  if (Status free = place.is_s3() ? Status() : refuse_if_there(place.url, backup::kManifestName, "single");
-      !free)
-    return free;
   const auto bucket = open_bucket(place);
   if (!bucket) return bucket.failure();
   raise_file_limit();

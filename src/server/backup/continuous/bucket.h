@@ -29,8 +29,12 @@ class Bucket {
   virtual Status put(const std::string& key, Bytes bytes, const std::string& version) = 0;
   // The key may be missing. No old version of it stays.
   virtual Status remove(const std::string& key) = 0;
-  // For stores that keep what `put` has replaced.
+  // For stores that keep what `put` has replaced, or could get it back by a power cut.
   virtual Status remove_old_versions(const std::string& /*key*/) { return {}; }
+  // For stores that keep a part of what a killed writer was putting.
+  virtual Status remove_abandoned() { return {}; }
+  // Makes a place that is missing, if the store can. No other call does, since it may only be unmounted.
+  virtual Status make_place() { return {}; }
   // The first `limit` names in the folder that follow `after`, in order. It has fewer only if no more follow.
   virtual Result<std::vector<std::string>> list(const std::string& folder, const std::string& after,
                                                 size_t limit) = 0;

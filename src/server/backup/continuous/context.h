@@ -12,7 +12,8 @@ struct Periods {
       : tick(options.interval / 10),
         base_check(5 * options.interval),
         recheck(std::min(10 * options.interval, options.keep / 4)),
-        upkeep(std::clamp<Duration>(options.keep / 8, options.interval, 300 * options.interval)) {}
+        upkeep(std::clamp<Duration>(std::min(options.keep / 8, options.sweep_interval), options.interval,
+                                    300 * options.interval)) {}
 
   Duration tick;
   Duration base_check;
@@ -24,8 +25,8 @@ struct Periods {
 struct Context {
   const State& state() const { return feed.state(); }
   uint64_t served_ms() const { return state().served_ms().value_or(0); }
-  // Points up to this served time are older than `keep`. Empty if none can be.
-  std::optional<uint64_t> expired_ms() const;
+  // Points up to this served time are older than `age`. Empty if none can be.
+  std::optional<uint64_t> served_before(Duration age) const;
 
   Env& env;
   const ContinuousOptions& options;

@@ -67,13 +67,7 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
     if (shared_.failure) env_.log(Severity::kWarning, std::exchange(shared_.failure, std::nullopt)->message);
     if (shared_.erasures.weight() > kMaxUnlistedErasures)
       shared_.erasures.compact(feed_.state().erasures().compacted());
-    if (is_choosing_) return;
-    copier_->tick();
-    if (env_.now < measured_at_ + 1s) return;
-    const State& state = feed_.state();
-    const uint64_t records = state.tail() - std::exchange(measured_tail_, state.tail());
-    if (env_.now - std::exchange(measured_at_, env_.now) < 2s)
-      shared_.note_growth(records * copier_->shard_count() / state.shard_count());
+    if (!is_choosing_) copier_->tick();
   }
 
   void report() {
@@ -105,8 +99,6 @@ class ContinuousBackup final : public Actor, private Feed::Listener {
   std::optional<Copier> copier_;
   bool is_choosing_ = true;  // A copier rests meanwhile, since the place may no longer be this site's.
   Time tick_at_{};
-  Time measured_at_{};
-  SeqNum measured_tail_;
   Time report_at_{};
   uint64_t reported_erasures_ = 0;
   std::string problem_;  // As last logged.

@@ -46,8 +46,8 @@ Result<bool> is_newest(Bucket& bucket, const Life& life) {
 }  // namespace
 
 // A point's served time is that of the last tick before it.
-std::optional<uint64_t> Context::expired_ms() const {
-  const uint64_t age_ms = (options.keep + tick_gap(state().policy().retention)) / 1ms;
+std::optional<uint64_t> Context::served_before(Duration age) const {
+  const uint64_t age_ms = (age + tick_gap(state().policy().retention)) / 1ms;
   return served_ms() >= age_ms ? std::optional(served_ms() - age_ms) : std::nullopt;
 }
 
@@ -68,10 +68,6 @@ std::vector<Address> owners_of_streams(const State& state, uint32_t streams) {
   return owners;
 }
 
-size_t Copier::shard_count() const {
-  return streams_.size() * context_.state().shard_count() / context_.life.streams;
-}
-
 void Copier::describe(wire::BackupReport& report) const {
   report.life = context_.life.number;
   report.life_id = context_.life.id;
@@ -90,10 +86,8 @@ void Copier::describe(wire::BackupReport& report) const {
     note(owned.stream->problem());
   }
   note(points_.problem());
-  if (streams_.contains(0)) {
-    report.unswept_erasures = std::max(report.unswept_erasures, old_lives_.unswept_erasures());
-    note(old_lives_.problem());
-  }
+  if (streams_.contains(0))
+    report.unswept_erasures = std::max(report.unswept_erasures, points_.erasures_in_older_lives());
   note(checking_.problem());
 }
 
@@ -124,7 +118,6 @@ Time Copier::poll() {
   Time next = kNever;
   for (const auto& [number, owned] : streams_) next = std::min(next, owned.stream->poll());
   points_.poll(streams_.contains(0));
-  if (streams_.contains(0)) old_lives_.poll();
   return next;
 }
 

@@ -1,7 +1,6 @@
 // Writes to one life: its list of erasures, and the streams that are this node's.
 #pragma once
 
-#include "server/backup/continuous/old_lives_sweep.h"
 #include "server/backup/continuous/point_keeper.h"
 #include "server/backup/continuous/stream.h"
 
@@ -17,7 +16,6 @@ class Copier {
   const Context& context() const { return context_; }
   // The bucket isn't as this copier knew it, so the life must be chosen again.
   bool is_outdated() const { return is_outdated_ || !context_.loss.empty(); }
-  size_t shard_count() const;
   void describe(wire::BackupReport& report) const;
 
   void receive(Address from, const Message& message);
@@ -36,7 +34,6 @@ class Copier {
   Context context_;
   std::map<uint32_t, Owned> streams_;
   PointKeeper points_{context_};
-  OldLivesSweep old_lives_{context_};
   Task listing_{context_.env};
   Time list_at_{};
   Task checking_{context_.env};

@@ -46,9 +46,18 @@ std::optional<LifeChooser::Choice> LifeChooser::poll() {
 }
 
 Result<LifeChooser::Survey> LifeChooser::survey(Bucket& bucket, IncarnationId own_row,
-                                                std::optional<uint64_t> probe_id) {
+                                                std::optional<uint64_t> probe_id, bool makes_place) {
   Result<Place> place = read_place(bucket, {.steps = {.row = own_row}});
   if (!place) return place.failure();
+  // A restore couldn't tell which of the two is meant, and no sweep would reach the single one.
+  const Result<Stored> single = bucket.get(kManifestName, 1);
+  if (single) {
+    return Failure{
+        "the backup's place holds a single backup, and is left as it is: back up into another, or move "
+        "that one's files out"};
+  }
+  if (single.failure().error_number != ENOENT) return single.failure();
+  if (Status made = makes_place ? bucket.make_place() : Status(); !made) return made.failure();
   if (Status sound = probe_id ? probe(bucket, *probe_id) : Status(); !sound) return sound.failure();
   Survey found{std::move(*place)};
   if (found.place.lives.empty()) return found;
@@ -72,15 +81,20 @@ Result<LifeChooser::Survey> LifeChooser::survey(Bucket& bucket, IncarnationId ow
 void LifeChooser::start_survey() {
   // Other copiers may list more erasures meanwhile, and the metalog then drops them.
   compacted_before_survey_ = shared_.erasures.compacted();
-  task_.start([bucket = options_.bucket, row = last_restore_of(feed_.state()),
-               id = has_probed_ ? std::nullopt
-                                : std::optional(env_.random.next())] { return survey(*bucket, row, id); },
-              [this](Survey found) {
-                has_probed_ = true;
-                survey_ = std::move(found);
-                // The State must know all that the bucket's writers knew.
-                barrier_ = feed_.request_barrier();
-              });
+  // A cluster that has claimed had its place, which an empty mount point must not pass for. A person has just
+  // named that of `backup --follow`.
+  const bool makes_place = !has_probed_ && (options_.node.empty() || feed_.state().handover().step == 0);
+  task_.start(
+      [bucket = options_.bucket, row = last_restore_of(feed_.state()), makes_place,
+       id = has_probed_ ? std::nullopt : std::optional(env_.random.next())] {
+        return survey(*bucket, row, id, makes_place);
+      },
+      [this](Survey found) {
+        has_probed_ = true;
+        survey_ = std::move(found);
+        // The State must know all that the bucket's writers knew.
+        barrier_ = feed_.request_barrier();
+      });
 }
 
 std::string LifeChooser::refusal_of(const Place& place) const {

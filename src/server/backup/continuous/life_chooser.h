@@ -37,7 +37,8 @@ class LifeChooser {
     bool has_damaged_page = false;
   };
 
-  static Result<Survey> survey(Bucket& bucket, IncarnationId own_row, std::optional<uint64_t> probe_id);
+  static Result<Survey> survey(Bucket& bucket, IncarnationId own_row, std::optional<uint64_t> probe_id,
+                               bool makes_place);
   void start_survey();
   std::string refusal_of(const Place& place) const;
   // It surveys anew afterwards, also if another copier has created the object first.

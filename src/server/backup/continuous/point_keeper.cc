@@ -17,7 +17,16 @@ uint64_t digest_of(const State& state) {
                 encoded(state.version()));
 }
 
-enum class Left { kAll, kMore, kNothing };
+// Served times. What a whole point from no later makes needless has expired.
+struct Ages {
+  std::optional<uint64_t> points_ms;
+  std::optional<uint64_t> older_lives_ms;
+};
+
+struct Left {
+  bool has_more = false;
+  bool are_older_lives_empty = false;
+};
 
 // A point must never outlast the erasures that follow it. So those go last, and the oldest life first.
 Result<bool> remove_older_lives(Bucket& bucket, const Life& life) {
@@ -59,24 +68,37 @@ Result<bool> remove_old_pages(Bucket& bucket, LifeReader& reader, const WholePoi
   return remove_some(bucket, life.erasures_folder(), names->front());
 }
 
-// The newest whole point that is older than `keep` stays, and stands for the time until the next.
-Result<Left> expire_some(Bucket& bucket, const Life& life, const Steps& known, uint64_t expired_ms,
-                         bool may_have_older_lives) {
-  const auto old = list_points(bucket, life, expired_ms);
+// The newest whole one up to that served time. Empty also while older points must stay.
+Result<std::optional<WholePoint>> last_to_keep(Bucket& bucket, LifeReader& reader, const Life& life,
+                                               const Steps& known, std::optional<uint64_t> served_ms) {
+  const std::optional<WholePoint> none;
+  if (!served_ms) return none;
+  const auto old = list_points(bucket, life, *served_ms);
   if (!old) return old.failure();
-  LifeReader reader(bucket, life);
-  const auto oldest = reader.newest_whole(*old);
-  if (!oldest) return oldest.failure();
-  if (!*oldest) return Left::kAll;
+  auto oldest = reader.newest_whole(*old);
+  if (!oldest || !*oldest) return oldest;
   // A promotion that is asked for after this takes no older point, nor does another site's claim.
   const Result<Steps> steps = read_steps(bucket, known);
   if (!steps) return steps.failure();
-  if (steps->newest.stops_log || !steps->is_owned_by(known.claim->owner.incarnation)) return Left::kAll;
-  Result<bool> has_more = remove_some(bucket, life.points_folder(), (*oldest)->name.name());
-  if (has_more && !*has_more && may_have_older_lives) has_more = remove_older_lives(bucket, life);
-  if (has_more && !*has_more) has_more = remove_old_pages(bucket, reader, **oldest);
+  if (steps->newest.stops_log || !steps->is_owned_by(known.claim->owner.incarnation)) return none;
+  return oldest;
+}
+
+// The newest whole point that is older than `keep` stays, and stands for the time until the next.
+Result<Left> expire_some(Bucket& bucket, const Life& life, const Steps& known, const Ages& ages) {
+  if (Status removed = bucket.remove_abandoned(); !removed) return removed.failure();
+  LifeReader reader(bucket, life);
+  const auto successor = last_to_keep(bucket, reader, life, known, ages.older_lives_ms);
+  if (!successor) return successor.failure();
+  Result<bool> has_more = *successor ? remove_older_lives(bucket, life) : false;
   if (!has_more) return has_more.failure();
-  return *has_more ? Left::kMore : Left::kNothing;
+  if (*has_more) return Left{.has_more = true};
+  const auto oldest = last_to_keep(bucket, reader, life, known, ages.points_ms);
+  if (!oldest) return oldest.failure();
+  if (*oldest) has_more = remove_some(bucket, life.points_folder(), (*oldest)->name.name());
+  if (*oldest && has_more && !*has_more) has_more = remove_old_pages(bucket, reader, **oldest);
+  if (!has_more) return has_more.failure();
+  return Left{*has_more, successor->has_value()};
 }
 
 }  // namespace
@@ -86,8 +108,7 @@ void PointKeeper::poll(bool is_first_streams) {
   if (!draft_ && now >= look_at_ && context_.feed.connected()) look_at_log(is_first_streams);
   // Its State may no longer list an erasure whose data is still in the objects.
   if (draft_ && writing_.is_ready() && context_.listed_erasures >= draft_->erasures) write();
-  if (!is_first_streams || !expiry_.is_ready() || now < expire_at_) return;
-  if (const std::optional<uint64_t> expired_ms = context_.expired_ms()) expire(*expired_ms);
+  if (is_first_streams && expiry_.is_ready() && now >= expire_at_) expire();
 }
 
 void PointKeeper::look_at_log(bool is_first_streams) {
@@ -112,14 +133,27 @@ void PointKeeper::write() {
                  });
 }
 
-void PointKeeper::expire(uint64_t expired_ms) {
-  expiry_.start(
-      [&bucket = context_.bucket, life = context_.life, steps = context_.steps, expired_ms,
-       older = may_have_older_lives_] { return expire_some(bucket, life, steps, expired_ms, older); },
-      [this](Left left) {
-        if (left == Left::kNothing) may_have_older_lives_ = false;
-        if (left != Left::kMore) expire_at_ = context_.env.now + context_.periods.upkeep;
-      });
+void PointKeeper::expire() {
+  const ContinuousOptions& options = context_.options;
+  const uint64_t listed = context_.listed_erasures;
+  Ages ages{context_.served_before(options.keep)};
+  // A copier that wakes late may add an object to an older life, so each erasure brings another look.
+  if (context_.life.number > 1 && emptied_at_ != listed) {
+    ages.older_lives_ms =
+        context_.served_before(listed > 0 ? std::min(options.keep, options.sweep_interval) : options.keep);
+  }
+  expiry_.start([&bucket = context_.bucket, life = context_.life, steps = context_.steps,
+                 ages] { return expire_some(bucket, life, steps, ages); },
+                [this, listed](Left left) {
+                  if (left.are_older_lives_empty) emptied_at_ = listed;
+                  if (!left.has_more) expire_at_ = context_.env.now + context_.periods.upkeep;
+                });
+}
+
+uint64_t PointKeeper::erasures_in_older_lives() const {
+  const uint64_t listed = context_.listed_erasures;
+  if (context_.life.number == 1 || emptied_at_ || listed == 0) return 0;
+  return std::max<uint64_t>(listed - context_.life.erasures_before, 1);
 }
 
 }  // namespace metalog::backup

@@ -13,6 +13,8 @@ class PointKeeper {
 
   // The bucket has a point with all that was ordered by then.
   std::optional<Time> complete_at() const { return complete_at_; }
+  // No sweep walks the older lives, so they may have erased data until they are deleted.
+  uint64_t erasures_in_older_lives() const;
   const std::string& problem() const {
     return writing_.problem().empty() ? expiry_.problem() : writing_.problem();
   }
@@ -30,7 +32,7 @@ class PointKeeper {
 
   void look_at_log(bool is_first_streams);
   void write();
-  void expire(uint64_t expired_ms);
+  void expire();
 
   Context& context_;
   Time look_at_{};
@@ -40,7 +42,8 @@ class PointKeeper {
   Task writing_{context_.env};
   Task expiry_{context_.env};
   Time expire_at_{};
-  bool may_have_older_lives_ = true;
+  // So many erasures were listed when the older lives were last found empty.
+  std::optional<uint64_t> emptied_at_;
 };
 
 }  // namespace metalog::backup

@@ -5,15 +5,14 @@
 namespace metalog::backup {
 namespace {
 
-// These two count in intervals. A stream that is further behind reads old log, and keeps to the rate.
-constexpr int kUnpacedLag = 5;
-constexpr int kRivalsSilence = 3;
+constexpr int kRivalsSilence = 3;  // In intervals.
 constexpr uint64_t kTrimmedDivisor = 16;
 // A request takes a restore about as long as so many bytes.
 constexpr uint64_t kSmallObjectBytes = 128 * kKiB;
 // In upkeeps. A trim may have ended the last merge.
 constexpr int kMergePause = 12;
 constexpr size_t kMaxGoals = 32;
+constexpr Duration kReminderGap = 500ms;
 
 struct Newest {
   Head head;
@@ -126,7 +125,11 @@ Time Stream::poll() {
   if (!draft_ && (is_full || (now >= seal_at_ && (has_news_ || upkeep_.is_sweep_due(next_.sweep))))) seal();
   // The object may lack those erasures' data, so a restore must know of them.
   if (draft_ && task_.is_ready() && context_.listed_erasures >= draft_->object.head.erasures) write();
-  if (gathered_bytes_ >= context_.options.object_bytes) return kNever;
+  if (gathered_bytes_ >= context_.options.object_bytes) {
+    if (now >= remind_at_ && task_.problem().empty()) remind_replicas();
+    return kNever;
+  }
+  remind_at_ = now + kReminderGap;
 
   Time next = kNever;
   for (size_t place = 0; place < shards_.size(); ++place) {
@@ -134,9 +137,7 @@ Time Stream::poll() {
     if (shard.next_base) next = std::min(next, shard.next_base->copy.poll(Offset()));
     if (shard.next_base && shard.next_base->copy.has_markers()) adopt_base(place);
     if (shard.merge) next = std::min(next, poll_merge(place));
-    if (!shard.log) continue;
-    shard.log->set_paced(now >= unpaced_until_);
-    next = std::min(next, shard.log->poll(shard.target));
+    if (shard.log) next = std::min(next, shard.log->poll(shard.target));
   }
   return next;
 }
@@ -170,8 +171,6 @@ void Stream::start_copying() {
   } else if (!continues(state, written_.sealed) || written_.shards.size() != count) {
     context_.loss = "the cluster has gone back behind its backup";
     return;
-  } else {
-    unpaced_until_ = context_.env.now + kUnpacedLag * context_.options.interval;
   }
   next_ = written_;
   ++next_.number;
@@ -203,9 +202,9 @@ void Stream::gather(Chunk chunk) {
   has_news_ = true;
 }
 
-void Stream::follow_log(size_t place) {
+void Stream::follow_log(size_t place, Address first_source) {
   shards_[place].log.emplace(context_.shared, shards_[place].id, static_cast<ChunkSink&>(*this),
-                             next_.shards[place].end);
+                             next_.shards[place].end, first_source);
 }
 
 void Stream::begin_base(size_t place) {
@@ -224,6 +223,8 @@ void Stream::adopt_base(size_t place) {
   ShardHead& head = next_.shards[place];
   // The replicas keep that part for a while, and the points in it need it.
   if (base > head.end && shard.log) return;
+  // The other replicas may have freed the log above this base while it was copied.
+  const Address keeper = shard.log ? Address() : next.copy.source();
   if (base > head.end) {
     if (head.base_object != 0) {
       context_.env.log(
@@ -242,7 +243,7 @@ void Stream::adopt_base(size_t place) {
     frees_objects_ = true;
   }
   shard.next_base.reset();
-  follow_log(place);
+  follow_log(place, keeper);
   if (merges_) shard.merge.emplace(*this, shard.id, head);
 }
 
@@ -256,6 +257,15 @@ Time Stream::poll_merge(size_t place) {
   has_news_ = frees_objects_ = true;
   merge.reset();
   return kNever;
+}
+
+// A replica keeps trimmed log only for a copier that asks often, and a slow bucket must not end that.
+void Stream::remind_replicas() {
+  remind_at_ = context_.env.now + kReminderGap;
+  for (Shard& shard : shards_) {
+    if (shard.log) shard.log->remind();
+    if (!shard.log && shard.next_base) shard.next_base->copy.remind();
+  }
 }
 
 void Stream::review_bases() {
@@ -317,10 +327,8 @@ void Stream::note_lengths() {
   const auto is_written = [this](const Goal& goal) {
     return std::ranges::equal(goal.lengths, written_.shards, std::less_equal(), {}, &ShardHead::end);
   };
-  for (; !goals_.empty() && written_.has_bases() && is_written(goals_.front()); goals_.pop_front()) {
+  for (; !goals_.empty() && written_.has_bases() && is_written(goals_.front()); goals_.pop_front())
     complete_at_ = goals_.front().at;
-    unpaced_until_ = *complete_at_ + kUnpacedLag * context_.options.interval;
-  }
 }
 
 void Stream::seal() {
@@ -355,6 +363,10 @@ void Stream::write() {
 }
 
 void Stream::on_written() {
+  // No point from before a first base, or from within a gap, will ever be whole.
+  if (!written_.has_bases() || !std::ranges::equal(written_.shards, draft_->object.head.shards, {},
+                                                   &ShardHead::log_from, &ShardHead::log_from))
+    goals_.clear();
   written_ = std::move(draft_->object.head);
   context_.wants_point |= draft_->frees_objects;
   if (Buffer& bytes = draft_->bytes; bytes.size() >= bytes.capacity() / 4) {

@@ -17,7 +17,7 @@ class Stream final : private ChunkSink {
 
   // Another copier has written to the stream. This one does nothing more.
   bool has_lost() const { return stage_ == Stage::kLost; }
-  // The bucket has all that was ordered by then.
+  // The bucket has bases from before then, and all that was ordered by then, with no gap.
   std::optional<Time> complete_at() const { return complete_at_; }
   uint64_t unswept_erasures() const;
   std::string problem() const;
@@ -81,10 +81,11 @@ class Stream final : private ChunkSink {
   size_t place_of(ShardId shard) const { return shard / context_.life.streams; }
   void read_head();
   void start_copying();
-  void follow_log(size_t place);
+  void follow_log(size_t place, Address first_source = {});
   void begin_base(size_t place);
   void adopt_base(size_t place);
   Time poll_merge(size_t place);
+  void remind_replicas();
   void review_bases();
   bool has_too_many_objects() const;
   bool are_bases_outdated(SeqNum trimmed_before) const;
@@ -112,6 +113,7 @@ class Stream final : private ChunkSink {
   bool has_news_ = false;
   bool frees_objects_ = false;
   Time seal_at_{};
+  Time remind_at_{};
   Task task_{context_.env};
 
   std::deque<std::pair<Time, SeqNum>> trim_points_;
@@ -120,7 +122,6 @@ class Stream final : private ChunkSink {
   Time merge_at_{};
   std::deque<Goal> goals_;
   std::optional<Time> complete_at_;
-  Time unpaced_until_{};
   StreamUpkeep upkeep_;
 };
 

@@ -5,7 +5,11 @@
 namespace metalog::backup {
 namespace {
 
+constexpr size_t kObjectsInASweepsStep = 64;
 constexpr size_t kPagesInACheck = 64;
+// In intervals. Stores charge much for a list, so a long row is counted less often.
+constexpr uint64_t kLeastCountPause = 30;
+constexpr uint64_t kCountPausePerList = 3;
 constexpr const char* kLostErasures = "the backup's list of erasures is damaged";
 
 struct Expired {
@@ -36,6 +40,15 @@ Result<std::string> check_object(Bucket& bucket, const Life& life, uint32_t stre
   const Result<const Head*> newest = reader.newest_head(stream);
   if (!newest) return newest.failure();
   return *newest == nullptr || (*newest)->needed.first_object <= number ? object.failure().message : "";
+}
+
+// The newest of these objects that the bucket doesn't list, or zero.
+Result<uint64_t> find_missing(Bucket& bucket, const Life& life, uint32_t stream, uint64_t first,
+                              uint64_t last) {
+  const auto names = bucket.list(life.stream_folder(stream), name_of(last + 1), last + 1 - first);
+  if (!names) return names.failure();
+  for (const std::string& name : *names) last -= number_in(name) == last ? 1 : 0;
+  return last >= first ? last : 0;
 }
 
 // Every restore needs the erasures that the stream has yet to sweep. This reads some of their pages, from
@@ -74,6 +87,7 @@ bool StreamUpkeep::is_sweep_due(const Sweep& sweep) const {
 
 bool StreamUpkeep::poll(const Head& written, Sweep& sweep) {
   if (written.number > 0 && expiry_.is_ready() && context_.env.now >= expire_at_) expire(written);
+  if (written.number > 0 && expiry_.is_ready() && context_.env.now >= count_at_) count(written);
   if (swept_to_) {
     sweep.cursor = *std::exchange(swept_to_, std::nullopt);
     if (sweep.cursor == 0) {
@@ -86,15 +100,30 @@ bool StreamUpkeep::poll(const Head& written, Sweep& sweep) {
   return false;
 }
 
+void StreamUpkeep::count(const Head& written) {
+  const uint64_t first = written.needed.first_object;
+  const uint64_t lists = (written.number + 1 - first) / Bucket::kMostListed;
+  expiry_.start([&bucket = context_.bucket, life = context_.life, stream = stream_, first,
+                 last = written.number] { return find_missing(bucket, life, stream, first, last); },
+                [this, pause = std::max(kLeastCountPause, kCountPausePerList * lists)](uint64_t missing) {
+                  count_at_ = context_.env.now + pause * context_.options.interval;
+                  if (missing == 0) return;
+                  checked_ = missing;
+                  expire_at_ = context_.env.now;
+                });
+}
+
 void StreamUpkeep::expire(const Head& written) {
   const uint64_t first = written.needed.first_object;
   // An idle stream's head doesn't count the newer erasures, and its objects need them all the same.
   if (unchecked_erasures_ == 0 && context_.listed_erasures > written.sweep.swept)
     unchecked_erasures_ = context_.listed_erasures;
+  // Only reading it shows that an object is sound, so a check that has failed is repeated on the same one.
+  if (checked_ < first) checked_ = first + context_.env.random.below(written.number + 1 - first);
   expiry_.start(
-      [&bucket = context_.bucket, life = context_.life, stream = stream_, expired_ms = context_.expired_ms(),
-       unchecked = unchecked_erasures_,
-       checked = first + context_.env.random.below(written.number + 1 - first)]() -> Result<Expired> {
+      [&bucket = context_.bucket, life = context_.life, stream = stream_,
+       expired_ms = context_.served_before(context_.options.keep), unchecked = unchecked_erasures_,
+       checked = checked_]() -> Result<Expired> {
         const Result<std::string> loss = check_object(bucket, life, stream, checked);
         if (!loss) return loss.failure();
         const Result<bool> has_more = expired_ms ? expire_objects(bucket, life, stream, *expired_ms) : false;
@@ -106,6 +135,7 @@ void StreamUpkeep::expire(const Head& written) {
       },
       [this](const Expired& expired) {
         if (!expired.loss.empty()) context_.loss = expired.loss;
+        checked_ = 0;
         unchecked_erasures_ = expired.unchecked_erasures;
         if (!expired.has_more) expire_at_ = context_.env.now + context_.periods.upkeep;
       });

@@ -1,5 +1,5 @@
 // Looks after a stream's old objects: it deletes those that no point needs, takes erased data out of the
-// others, and checks one of them and some pages now and then.
+// others. Now and then it checks that all are listed, and reads one of them and some pages.
 #pragma once
 
 #include "server/backup/continuous/context.h"
@@ -27,6 +27,7 @@ class StreamUpkeep {
     std::string loss;
   };
 
+  void count(const Head& written);
   void expire(const Head& written);
   void sweep_some(const Sweep& sweep);
 
@@ -34,6 +35,8 @@ class StreamUpkeep {
   const uint32_t stream_;
   Task expiry_{context_.env};
   Time expire_at_ = context_.env.now + context_.periods.upkeep;
+  Time count_at_{};
+  uint64_t checked_ = 0;             // The object that is being checked, or zero.
   uint64_t unchecked_erasures_ = 0;  // Their pages are read next.
   Task sweeping_{context_.env};
   std::optional<uint64_t> swept_to_;

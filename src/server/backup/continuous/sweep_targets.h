@@ -5,15 +5,12 @@
 
 namespace metalog::backup {
 
-inline constexpr size_t kObjectsInASweepsStep = 64;
-
 class SweepTargets {
  public:
   // Those of the pages after the first `known`, and up to `last`.
-  SweepTargets(const std::vector<ErasurePage>& pages, const Life& life, const State& state,
-               uint64_t known = 0, uint64_t last = UINT64_MAX);
+  SweepTargets(const std::vector<ErasurePage>& pages, const Life& life, const State& state, uint64_t known,
+               uint64_t last);
 
-  bool empty() const { return tags_.empty(); }
   // Blocks. `object` has been read up to its tags. It fails if another sweep gets in between.
   Status sweep(Bucket& bucket, const Life& life, uint32_t stream, const Object& object) const;
 

@@ -11,13 +11,39 @@ constexpr int kTicksInAnInterval = 100;
 // often, which loses nothing: a promotion takes the bucket's newest point.
 constexpr uint32_t kStreamsInAnInterval = 3;
 constexpr uint32_t kLongestSearchPause = 10;  // In intervals.
+constexpr int kLongLag = 20;                  // In intervals. The bases trail the trims by as much.
 constexpr size_t kMaxWaypoints = 64;
 
 struct Sighting {
   std::shared_ptr<const Goal> goal;
   // The goal's point, or an earlier one if that has dropped erasures which the loops have yet to see.
   std::shared_ptr<const WholePoint> point;
+  bool is_outrun = false;
 };
+
+// A loop frees nothing of a point's trim until it has all of the point's log. So the way there needs room for
+// all that was appended meanwhile. A new copy is better if the trimmed part of that outweighs the point, and
+// then gains on the log too.
+Result<bool> is_outrun(Bucket& bucket, const WholePoint& point, const Position& own, uint64_t least_bytes) {
+  LifeReader reader(bucket, point.life);
+  uint64_t lacked_bytes = 0;
+  uint64_t kept_bytes = 0;
+  for (uint32_t stream = 0; stream < point.life.streams; ++stream) {
+    const Head& now = point.parts[stream].based;
+    const auto then =
+        now.needed.first_object == 1 ? &now : reader.last_head_where(stream, [&](const Head& head) {
+          return head.sealed.index <= std::min(own.seen.index, now.sealed.index);
+        });
+    if (!then) return then.failure();
+    for (size_t place = 0; place < now.shards.size(); ++place) {
+      const bool has_some = *then != nullptr && place < (*then)->shards.size();
+      const uint64_t all_bytes = now.shards[place].log_bytes;
+      lacked_bytes += all_bytes - std::min(all_bytes, has_some ? (*then)->shards[place].log_bytes : 0);
+      kept_bytes += now.kept_bytes(place);
+    }
+  }
+  return lacked_bytes > kept_bytes + std::max(kept_bytes, least_bytes);
+}
 
 // The newest that still lists all erasures after the first `known`.
 Result<std::optional<WholePoint>> last_point_listing(Bucket& bucket, const Life& life, uint64_t known) {
@@ -33,10 +59,15 @@ Result<std::optional<WholePoint>> last_point_listing(Bucket& bucket, const Life&
   return LifeReader(bucket, life).newest_whole(std::span(*points).subspan(first));
 }
 
-Result<Sighting> look(Bucket& bucket, const Site& site, const Position& own, const Place& known) {
+Result<Sighting> look(Bucket& bucket, const Site& site, const Position& own, const Place& known,
+                      std::optional<uint64_t> least_skipped_bytes) {
   Result<Goal> found = find_goal(bucket, site, own, known);
   if (!found) return found.failure();
   const auto goal = std::make_shared<const Goal>(std::move(*found));
+  const Result<bool> outrun =
+      least_skipped_bytes ? is_outrun(bucket, goal->point, own, *least_skipped_bytes) : false;
+  if (!outrun) return outrun.failure();
+  if (*outrun) return Sighting{goal, nullptr, true};
   if (!goal->point.state.erasures().outdates(own.erasures)) return Sighting{goal, {goal, &goal->point}};
   auto earlier = last_point_listing(bucket, goal->point.life, own.erasures);
   if (!earlier) return earlier.failure();
@@ -107,8 +138,11 @@ class Follower final : public Actor {
   void start_looking() {
     look_at_ = env_.now + options_.interval;
     if (env_.now < search_at_) return look_at_handover();
+    const bool is_behind = !current_at_ || env_.now >= *current_at_ + kLongLag * options_.interval;
     looking_.start([&bucket = options_.bucket, &site = options_.site, own = report_.position,
-                    known = goal_ ? goal_->place : Place()] { return look(bucket, site, own, known); },
+                    known = goal_ ? goal_->place : Place(),
+                    least = is_behind ? std::optional(options_.least_skipped_bytes)
+                                      : std::nullopt] { return look(bucket, site, own, known, least); },
                    [this, began = env_.now, has_had_all = waypoints_.empty()](const Sighting& sighting) {
                      on_sighting(sighting, began, has_had_all);
                    });
@@ -135,6 +169,7 @@ class Follower final : public Actor {
         flaw_ = "the backup has gone back behind the standby";
       return;
     }
+    if (sighting.is_outrun) return void(flaw_ = "most of the log that the standby lacks has been trimmed");
     const bool is_goal = sighting.point.get() == &goal_->point;
     if (!is_goal && (!sighting.point || sighting.point->state.index() <= last.seen.index)) {
       if (has_had_all) flaw_ = "the backup has no point that lists the next erasures";

@@ -27,6 +27,7 @@ struct FollowerOptions {
   Duration interval = 1s;
   // Runs on the loop, once in an interval, and at once for a flaw or the promotion.
   std::function<void(const StandbyReport&)> on_report;
+  uint64_t least_skipped_bytes = 32 * kMiB;  // Less trimmed log isn't worth a new copy.
 };
 
 std::unique_ptr<Actor> make_follower(Env& env, const FollowerOptions& options);

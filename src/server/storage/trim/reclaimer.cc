@@ -6,9 +6,6 @@ namespace metalog::storage {
 namespace {
 
 constexpr Duration kHoldTime = 2s;
-// A backup holds up the freeing of space while the log grows by this share, or by so many bytes.
-constexpr uint64_t kBackupDivisor = 8;
-constexpr uint64_t kLeastBackupBytes = 128 * kMiB;
 constexpr Duration kLongestCopyDelay = 15s;
 // Copying all of a log this short takes too little time to be worth a longer wait.
 constexpr uint64_t kCheapCopyRecords = 50'000;
@@ -84,10 +81,8 @@ void Reclaimer::keep_for_backup(Offset from) {
 bool Reclaimer::waits_for_backup() const {
   const Log& log = context_.log;
   const uint64_t free_bytes = log.room_bytes() - std::min(log.room_bytes(), log.stored_bytes());
-  const uint64_t allowed_bytes =
-      std::min(std::max(log.stored_bytes() / kBackupDivisor, kLeastBackupBytes), free_bytes);
   return backup_from_ < base().extent.length && !log.full() &&
-         log.end_position() - base_moved_at_ < allowed_bytes && context_.env.now < backup_until_;
+         log.end_position() - base_moved_at_ < free_bytes && context_.env.now < backup_until_;
 }
 
 void Reclaimer::poll() {
