@@ -30,6 +30,22 @@ class ErasedRestarts : public Undispatched {
   bool has_input(const std::string& id) {
     return std::ranges::count(history(id), "input", &client::Record::id) > 0;
   }
+  dispatcher::OldCopies search(const std::vector<std::string>& tenants = {}) {
+    return *await<dispatcher::OldCopies>(
+        [&](WireLog& log, auto done) { dispatcher::list_old_restarts(log, tenants, done); });
+  }
+  // As release 0.6.0 wrote it, and as any tenant can for its own tags. The list's number depends on the
+  // shard.
+  void list_unsealed(const std::string& original, const std::string& copy,
+                     const std::string& id = "restarted/1/end") {
+    const std::string data = text(R"({"as":")", copy, R"(","copied":true})");
+    for (int number = 0; number < 40; ++number)
+      append({.tag = text(original, "~restarts-", number), .data = data, .id = id, .hold = Hold::kHold});
+  }
+  void claim_to_be_copy(const std::string& copy, const std::string& original) {
+    append(
+        {.tag = copy, .data = text(R"({"of":")", original, R"("})"), .id = "restart", .hold = Hold::kHold});
+  }
   // Gives the refusal.
   std::string try_to_erase(const std::string& id, std::optional<uint64_t> upto = {}) {
     const client::Erase erase{.tag = id, .upto = upto.value_or(cluster.state().tail().value)};
@@ -86,7 +102,7 @@ TEST_F(ErasedRestarts, WithNoListAreListedFromTheirCopiesUnderAnyIds) {
   }
   EXPECT_TRUE(await<std::string>([&](WireLog& log, auto done) { log.trim({trim_point}, done); }).ok());
 
-  for (int repeat = 0; repeat < 2; ++repeat) EXPECT_EQ(*await<size_t>(dispatcher::list_old_restarts), 2);
+  for (int repeat = 0; repeat < 2; ++repeat) EXPECT_EQ(search({""}).listed.size(), 2);
   trim_all();
   EXPECT_THAT(try_to_erase("ship/1"), HasSubstr("as held/\"copy, "));
   EXPECT_THAT(try_to_erase("ship/2"), HasSubstr("as ended/copy, "));
@@ -100,9 +116,58 @@ TEST_F(ErasedRestarts, WithNoListAreListedAfterAForgettingButNeverInACircle) {
   append({.tag = "hen", .data = R"({"of":"egg"})", .id = "restart", .hold = Hold::kHold});
   trim_all(true);
 
-  EXPECT_EQ(*await<size_t>(dispatcher::list_old_restarts), 2);
+  EXPECT_EQ(search({""}).listed.size(), 2);
   EXPECT_THAT(try_to_erase("gone"), HasSubstr("as copy, "));
   for (const char* id : {"hen", "egg"}) EXPECT_EQ(try_to_erase(id), "") << id;
+}
+
+TEST_F(ErasedRestarts, WithNoListAreListedIfTheyEndedAfterTheirStartsWereTrimmed) {
+  start("ship/again", {});
+  await_acknowledgements();
+  claim_to_be_copy("ship/again", "ship/1");
+  trim_all();
+  fail("ship/again");
+  EXPECT_THAT(search().listed, testing::ElementsAre(testing::Pair("ship/again", "ship/1")));
+  EXPECT_THAT(try_to_erase("ship/1"), HasSubstr("as ship/again, "));
+}
+
+TEST_F(ErasedRestarts, WithNoListAreListedForAnotherPrefixOnlyIfThatOrTheOperatorAgrees) {
+  append({.tag = "acme/customer", .hold = Hold::kHold});
+  claim_to_be_copy("evil/copy", "acme/customer");
+  claim_to_be_copy("shop/new/1", "shop/old/1");
+  append({.tag = "kept/1", .data = R"({"as":"moved/1"})", .id = "restarted/1", .hold = Hold::kHold});
+  claim_to_be_copy("moved/1", "kept/1");
+  trim_all();
+  using testing::ElementsAre, testing::Key;
+  EXPECT_THAT(search().doubted, ElementsAre(Key("evil/copy"), Key("shop/new/1")));
+  EXPECT_THAT(search({"shop/", "evil/"}).listed, ElementsAre(Key("moved/1"), Key("shop/new/1")));
+  EXPECT_EQ(cluster.engine(0).held("acme/").size(), 1);
+  EXPECT_EQ(try_to_erase("acme/customer"), "");
+}
+
+TEST_F(ErasedRestarts, WithNoListAreListedThoughAnotherListIsSpoilt) {
+  claim_to_be_copy("evil/copy", "evil/original");
+  list_unsealed("evil/original", "x", text("restarted/sealed/", history("evil/copy").at(0).seq, "/end"));
+  claim_to_be_copy("ship/again", "ship/1");
+  trim_all();
+  const dispatcher::OldCopies found = search();
+  EXPECT_THAT(found.refused, testing::ElementsAre(testing::Key("evil/copy")));
+  EXPECT_THAT(found.listed, testing::ElementsAre(testing::Key("ship/again")));
+}
+
+TEST_F(ErasedRestarts, AreNoWholeTagsThatAnUnsealedListNames) {
+  append({.tag = "acme/old", .hold = Hold::kHold});
+  append({.tag = "acme/cut"});
+  trim_all();
+  for (const char* tag : {"acme/new", "acme/cut"}) append({.tag = tag});
+  for (const std::string name : {"old", "new", "cut"}) list_unsealed("evil/" + name, "acme/" + name);
+  for (const char* tag : {"evil/old", "evil/new"}) EXPECT_EQ(try_to_erase(tag), "") << tag;
+  EXPECT_THAT(try_to_erase("evil/cut"), testing::AllOf(HasSubstr("has no seal"), HasSubstr("as acme/cut, ")));
+
+  start_and_fail("ship/1");
+  fail(restart("ship/1", "other/1"));
+  trim_all();
+  EXPECT_THAT(try_to_erase("ship/1"), testing::StartsWith("the workflow was restarted as other/1, "));
 }
 
 // A trim leaves the bytes on disk.

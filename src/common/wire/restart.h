@@ -27,4 +27,8 @@ std::string next_copy_after(Bytes copy);
 // copy, and one that also has `copied` once it knows whether it has.
 std::string restarts_tag_of(Bytes workflow, const std::function<ShardId(Bytes tag)>& home_of);
 
+// Whoever may append to a workflow can write its list. So each record there has this as a further tag, which
+// takes the right to append to the copy as well. Release 0.6.0 wrote them without this seal.
+std::string seal_of(Bytes copy);
+
 }  // namespace metalog::wire

@@ -26,6 +26,22 @@ bool erases_nothing(const wire::EraseCommand& erase) {
   return erase.upto == SeqNum() || broken_tag_limit(erase.tag);
 }
 
+std::string advice_on(const CopySearch& search, bool is_erased) {
+  const std::string doubt =
+      search.unproved_by().empty()
+          ? ""
+          : text("the list ", search.unproved_by(), " has no seal, so the tag's owner may have made it up. ",
+                 "If it names another tenant's tag, erase only the list, and repeat this. It says that ");
+  if (search.is_unfinished()) {
+    return text(doubt, "the workflow is being restarted as ", search.copy(),
+                ". Erase that once it has begun. ",
+                "If the restart was interrupted, repeat it, or stop it by appending any record to that tag");
+  }
+  return text(doubt, "the workflow was restarted as ", search.copy(),
+              ", whose records have its data, on disk even once they are trimmed. Erase that ",
+              is_erased ? "too, and repeat this erasure" : "first");
+}
+
 // The last record that the command names.
 SeqNum reach_of(const wire::Command& command) {
   if (const auto* trim = std::get_if<wire::TrimCommand>(&command))
@@ -121,14 +137,7 @@ void Commands::check_for_copy(Command& command, const Check& check) {
   if (!search.is_over()) return to_check_.push_back(command.token);
   const bool is_erased = command.stage == Stage::kRechecking;
   if (search.copy().empty()) return is_erased ? answer(command, command.result) : send(command);
-  const std::string message =
-      search.is_unfinished()
-          ? text("the workflow is being restarted as ", search.copy(), ". Erase that once it has begun. ",
-                 "If the restart was interrupted, repeat it, or stop it by appending any record to that tag")
-          : text("the workflow was restarted as ", search.copy(),
-                 ", whose records have its data, on disk even once they are trimmed. Erase that ",
-                 is_erased ? "too, and repeat this erasure" : "first");
-  refuse(command, {wire::ErrorCode::kInvalid, message, {}, is_erased});
+  refuse(command, {wire::ErrorCode::kInvalid, advice_on(search, is_erased), {}, is_erased});
 }
 
 // Only the leader answers, so there is no need to know which it is.

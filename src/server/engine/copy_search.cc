@@ -39,6 +39,8 @@ void CopySearch::on_check(const Check& check) {
   } else if (stage_ == Stage::kSeekingResult) {
     has_result_ = check.has_id;
     has_result_ ? read_back() : try_next_candidate();
+  } else if (stage_ == Stage::kSeekingLoss) {
+    check.last == SeqNum() ? try_next_candidate() : believe_list(Stage::kFound);
   } else if (stage_ == Stage::kSeekingMark && check.has_id) {
     stage_ = Stage::kReadingMark;
     look_ = {candidate_.copy, {}, check.id_seq};
@@ -69,7 +71,8 @@ void CopySearch::on_listed(SeqNum seq, const RecordView& record) {
   const auto fields = json::View::of(record.data);
   const Bytes copied = fields["copied"].spelling();
   const Listed listed = copied.empty() ? Listed::kBegun : copied == "true" ? Listed::kCopied : Listed::kVoid;
-  add({fields["as"].text(), lister_, {}, listed, seq});
+  const std::string copy = fields["as"].text();
+  add({copy, lister_, {}, listed, seq, record.has_tag(wire::seal_of(copy)) ? "" : look_.tag});
 }
 
 // The erasure of a copy has looked for that one's own copies. If the metalog no longer lists it, and a trim
@@ -85,12 +88,22 @@ void CopySearch::on_no_mark(const Check& check) {
   const bool may_be_trimmed =
       listed == Listed::kCopied || (listed == Listed::kBegun && check.kept_from > candidate_.listed_at);
   if (listed == Listed::kBegun && !is_used) {
-    stage_ = Stage::kFoundUnfinished;
-  } else if (may_be_trimmed && !is_erased) {
-    stage_ = Stage::kFound;
+    believe_list(Stage::kFoundUnfinished);
+  } else if (!may_be_trimmed || is_erased) {
+    try_next_candidate();
+  } else if (candidate_.unsealed_list.empty() || !is_used) {  // It may have been forgotten.
+    believe_list(Stage::kFound);
+  } else if (check.kept_from > SeqNum(1)) {
+    stage_ = Stage::kSeekingLoss;
+    look_ = {candidate_.copy, {}, check.kept_from - 1};
   } else {
     try_next_candidate();
   }
+}
+
+void CopySearch::believe_list(Stage found) {
+  stage_ = found;
+  is_unproved_ = !candidate_.unsealed_list.empty();
 }
 
 void CopySearch::add(Candidate candidate) {

@@ -3,6 +3,9 @@
 //
 // The workflow's list of restarts names the copy. Release 0.5.0 kept no list, and finalizing makes them.
 // Until then the workflow's last records name the copy, and if they are gone, only a default ID can be found.
+//
+// A tenant can name any tag in its own list. So an unsealed record counts only if the tag agrees, or has lost
+// the records that could.
 #pragma once
 
 #include <deque>
@@ -35,6 +38,8 @@ class CopySearch {
   Bytes copy() const { return stage_ == Stage::kFoundNone ? Bytes() : Bytes(look_.tag); }
   // The copy isn't there yet, and may come at any time.
   bool is_unfinished() const { return stage_ == Stage::kFoundUnfinished; }
+  // The list whose word alone says that it is a copy. Empty if there is a proof.
+  Bytes unproved_by() const { return is_unproved_ ? Bytes(candidate_.unsealed_list) : Bytes(); }
 
  private:
   enum class Stage : uint8_t {
@@ -43,6 +48,7 @@ class CopySearch {
     kSeekingResult,  // Without one, it is no failed workflow.
     kSeekingMark,    // The record by which a candidate says that it is a copy.
     kReadingMark,
+    kSeekingLoss,  // Of any of the candidate's records.
     kFound,
     kFoundUnfinished,
     kFoundNone,
@@ -56,11 +62,13 @@ class CopySearch {
     SeqNum named_at{};  // By the original's history. Zero if that is gone, or the list names it.
     Listed listed = Listed::kNo;
     SeqNum listed_at{};
+    std::string unsealed_list{};
   };
 
   void read_list(const std::string& original);
   void on_listed(SeqNum seq, const RecordView& record);
   void on_no_mark(const Check& check);
+  void believe_list(Stage found);
   void add(Candidate candidate);
   void on_record(SeqNum seq, const RecordView& record);
   void read_back();
@@ -75,6 +83,7 @@ class CopySearch {
   std::string lister_;  // Whose list it reads.
   size_t unlisted_looks_ = 0;
   bool has_result_ = false;
+  bool is_unproved_ = false;
   SeqNum read_back_to_;
   std::deque<Candidate> candidates_;
   std::set<std::tuple<std::string, std::string, SeqNum>> added_;  // The candidates so far.

@@ -291,9 +291,10 @@ void Reads::end_check(Read& read, const wire::FetchReply& reply, const Excerpt& 
     checks_.back().missing = reversed(items);
   checks_.back().id_seq = reply.id_seq;
   if (Item item; !read.id && take_item(items, item)) {
-    const size_t data_bytes = wire::names_a_restart(item.record.id) ? wire::kMostRestartBytes : 1;
-    append_record(checks_.back().record, item.record.tag, item.record.id, {},
-                  item.record.data.substr(0, data_bytes));
+    const RecordView& record = item.record;
+    wire::names_a_restart(record.id) && record.data.size() <= wire::kMostRestartBytes
+        ? checks_.back().record.append(record.bytes)
+        : append_record(checks_.back().record, record.tag, record.id, {}, record.data.substr(0, 1));
   }
   close(read);
 }

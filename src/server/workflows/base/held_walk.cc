@@ -7,7 +7,6 @@
 namespace metalog::dispatcher {
 namespace {
 
-constexpr size_t kJobsAtOnce = 256;
 constexpr size_t kPagesOfASlice = 64;
 
 }  // namespace
@@ -54,7 +53,7 @@ void HeldWalk::run(const Job& job) {
 }
 
 void HeldWalk::go_on() {
-  for (; !error_ && !jobs_.empty() && under_way_ < kJobsAtOnce; jobs_.pop_back(), ++under_way_)
+  for (; !error_ && !jobs_.empty() && under_way_ < visitor_.jobs_at_once; jobs_.pop_back(), ++under_way_)
     run(jobs_.back());
   if (under_way_ > 0) return;
   const auto on_end = visitor_.on_end;

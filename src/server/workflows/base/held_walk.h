@@ -18,6 +18,7 @@ class HeldWalk {
     std::function<void(const std::optional<client::Error>&)> on_end;
     // Has a job that failed run again. Without this, the first error ends the walk.
     std::function<void(const client::Error&, std::function<void()> again)> retry{};
+    size_t jobs_at_once = 256;
   };
 
   // The dispatchers' own tags are left out, but for schedules.

@@ -7,36 +7,53 @@
 #include "common/wire/workflow.h"
 #include "server/workflows/base/fan_out.h"
 #include "server/workflows/base/held_walk.h"
-#include "server/workflows/history/request_parts.h"
+#include "server/workflows/history/restart_list.h"
 
 namespace metalog::dispatcher {
 namespace {
 
 using Finish = FanOut::Finish;
 
-constexpr uint32_t kPageRecords = 10'000;
+// The cluster serves meanwhile, so the search has few requests under way, and each is small.
+constexpr uint32_t kPageRecords = 1000;
+constexpr size_t kShardsAtOnce = 2;
+constexpr size_t kLooksAtOnce = 8;
 
 bool starts_a_copy(const client::Record& note) {
   return note.id == wire::kStartId && json::View::of(note.data)["nonce"].text() == "restart";
 }
 
-// The held tags come last, so a copy is found even if a trim overtakes the search.
+// One tag, or its tenant's quota, can have caused any other error.
+bool ends_the_search(const client::Error& error) {
+  using enum ErrorCode;
+  return error.code == kUnavailable || error.code == kForbidden || error.code == kUnauthenticated ||
+         error.code == kRestored;
+}
+
+// A copy has its start among the notes, or is held, or has its result there. It passes through these in that
+// order, and so does the search. So neither a trim nor the copy's end can overtake it.
 class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
  public:
-  OldRestarts(Log& log, wire::Partitions layout, uint64_t tail, Callback<size_t> done)
-      : log_(log), layout_(std::move(layout)), tail_(tail), done_(std::move(done)) {}
+  OldRestarts(Log& log, wire::Partitions layout, std::vector<std::string> tenants, Callback<OldCopies> done)
+      : log_(log), layout_(std::move(layout)), tenants_(std::move(tenants)), done_(std::move(done)) {}
 
   void begin() {
-    const auto self = shared_from_this();
-    FanOut::run(
-        layout_.note_tags.size(),
-        [self](size_t shard, const Finish& finish) { self->read_notes(shard, 0, finish); },
-        [self](const std::optional<client::Error>& error) {
-          error ? self->done_(*error) : self->find_trim_point();
-        });
+    read_new_notes([self = shared_from_this()] { self->find_trim_point(); });
   }
 
  private:
+  void read_new_notes(const std::function<void()>& then) {
+    log_.read(client::Read::tail(), [then, self = shared_from_this()](const Reply<client::Page>& tail) {
+      if (!tail) return self->done_(tail.error());
+      const uint64_t after = std::exchange(self->tail_, tail->upto);
+      FanOut::run(
+          self->layout_.note_tags.size(),
+          [self, after](size_t shard, const Finish& finish) { self->read_notes(shard, after, finish); },
+          [self, then](const std::optional<client::Error>& error) { error ? self->done_(*error) : then(); },
+          kShardsAtOnce);
+    });
+  }
+
   void read_notes(size_t shard, uint64_t after, const Finish& finish) {
     const Bytes notes = layout_.note_tags[shard];
     if (notes.empty() || after >= tail_) return finish({});
@@ -52,13 +69,16 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
   void on_notes(size_t shard, const client::Page& page, const Finish& finish) {
     std::vector<std::string> copies;
     for (const client::Record& note : page) {
-      if (starts_a_copy(note)) copies.emplace_back(note.tag);
+      if (note.id == wire::kStartId) started_.emplace(note.tag);
+      const bool ends_an_unseen = note.id == wire::kResultId && started_.erase(std::string(note.tag)) == 0;
+      if (starts_a_copy(note) || ends_an_unseen) copies.emplace_back(note.tag);
     }
     FanOut::run(
         copies.size(), [copies, this](size_t index, const Finish& end) { list_if_copy(copies[index], end); },
         [=, this, next = page.more ? page.next : tail_](const std::optional<client::Error>& error) {
           error ? finish(error) : read_notes(shard, next, finish);
-        });
+        },
+        kLooksAtOnce);
   }
 
   // The notes can't say where they begin, since their tags may have been forgotten.
@@ -70,16 +90,17 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
   }
 
   void walk(uint64_t trimmed_before) {
-    if (trimmed_before <= 1) return done_(copies_.size());
+    if (trimmed_before <= 1) return done_(found_);
     const auto on_tag = [=, this](const client::HeldTag& held) {
       if (held.first != 0 && held.first < trimmed_before)
         walk_->add([this, tag = held.tag](const Finish& finish) { list_if_copy(tag, finish); });
     };
     const auto on_end = [self = shared_from_this()](const std::optional<client::Error>& error) {
       self->walk_.reset();
-      error ? self->done_(*error) : self->done_(self->copies_.size());
+      error ? self->done_(*error) : self->read_new_notes([self] { self->done_(self->found_); });
     };
-    walk_.emplace(log_, layout_.note_tags.size(), "", HeldWalk::Visitor{on_tag, on_end});
+    walk_.emplace(log_, layout_.note_tags.size(), "",
+                  HeldWalk::Visitor{.on_tag = on_tag, .on_end = on_end, .jobs_at_once = kLooksAtOnce});
   }
 
   // `next` gets the workflow that this tag says it is a copy of, and the number of that record, or zero.
@@ -93,43 +114,71 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
   }
 
   // A copy is younger than its original. So no two tags can each keep the other from an erasure.
-  void list_if_copy(const std::string& tag, const Finish& finish) {
+  void list_if_copy(const std::string& tag, const Finish& end) {
+    const Finish finish = [tag, end, this](const std::optional<client::Error>& error) {
+      if (!error || ends_the_search(*error)) return end(error);
+      found_.refused[tag] = error->message;
+      end({});
+    };
     read_origin(tag, finish, [=, this](const std::string& original, uint64_t copied_at) {
       if (broken_tag_limit(original) || wire::is_dispatchers(original)) return finish({});
       read_origin(original, finish, [=, this](const std::string& /*its_own*/, uint64_t began_at) {
-        began_at < copied_at ? list(original, tag, copied_at, finish) : finish({});
+        if (began_at >= copied_at) return finish({});
+        have_one_tenant(original, tag) ? list(original, tag, copied_at, finish)
+                                       : ask_original(original, tag, copied_at, finish);
       });
     });
   }
 
-  void list(Bytes original, Bytes copy, uint64_t copied_at, const Finish& finish) {
-    copies_.emplace(copy);
-    log_.append_one(
-        {.tag = wire::restarts_tag_of(original, [this](Bytes tag) { return layout_.home_of(tag); }),
-         .data = text(R"({"as":)", json::quoted(copy), R"(,"copied":true})"),
-         .id = text(wire::kRestartedPrefix, copied_at, "/end"),
-         .hold = client::Hold::kHold},
-        [finish](const Reply<client::Appended>& reply) { reply ? finish({}) : finish(reply.error()); });
+  bool have_one_tenant(Bytes original, Bytes copy) const {
+    const Bytes folder = copy.substr(0, copy.rfind('/') + 1);
+    return (!folder.empty() && original.starts_with(folder)) || std::ranges::any_of(tenants_, [&](Bytes it) {
+             return original.starts_with(it) && copy.starts_with(it);
+           });
+  }
+
+  // A restart appends its decision to the original just before it makes the copy.
+  void ask_original(const std::string& original, const std::string& copy, uint64_t copied_at,
+                    const Finish& finish) {
+    log_.read({.tag = original, .upto = copied_at, .limit = 1, .backward = true},
+              [=, this](const Reply<client::Page>& page) {
+                if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
+                const std::optional<client::Record> last = page ? page->first() : std::nullopt;
+                if (last && last->id.starts_with(wire::kRestartedPrefix) &&
+                    json::View::of(last->data)["as"].text() == copy)
+                  return list(original, copy, copied_at, finish);
+                found_.doubted[copy] = original;
+                finish({});
+              });
+  }
+
+  void list(const std::string& original, const std::string& copy, uint64_t copied_at, const Finish& finish) {
+    const std::string list =
+        wire::restarts_tag_of(original, [this](Bytes tag) { return layout_.home_of(tag); });
+    list_copy(log_, list, copy, text(copied_at, "/end"), R"(,"copied":true)", {},
+              [=, this](const Reply<client::Appended>& reply) {
+                if (!reply) return finish(reply.error());
+                found_.listed[copy] = original;
+                finish({});
+              });
   }
 
   Log& log_;
   const wire::Partitions layout_;
-  const uint64_t tail_;
-  const Callback<size_t> done_;
-  std::set<std::string, std::less<>> copies_;
+  const std::vector<std::string> tenants_;
+  const Callback<OldCopies> done_;
+  uint64_t tail_ = 0;              // The notes up to here are read, or being read.
+  std::set<std::string> started_;  // By those notes, and not ended.
+  OldCopies found_;
   std::optional<HeldWalk> walk_;
 };
 
 }  // namespace
 
-void list_old_restarts(Log& log, const Callback<size_t>& done) {
-  log.partitions([&log, done](const Reply<std::string>& layout) {
+void list_old_restarts(Log& log, std::vector<std::string> tenants, const Callback<OldCopies>& done) {
+  log.partitions([&log, tenants = std::move(tenants), done](const Reply<std::string>& layout) {
     if (!layout) return done(layout.error());
-    log.read(client::Read::tail(), [&log, done, layout](const Reply<client::Page>& tail) {
-      if (!tail) return done(tail.error());
-      std::make_shared<OldRestarts>(log, decode<wire::Partitions>(*layout).value(), tail->upto, done)
-          ->begin();
-    });
+    std::make_shared<OldRestarts>(log, decode<wire::Partitions>(*layout).value(), tenants, done)->begin();
   });
 }
 

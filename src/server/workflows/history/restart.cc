@@ -3,6 +3,7 @@
 #include "common/base/json_view.h"
 #include "server/workflows/history/history_copy.h"
 #include "server/workflows/history/request_parts.h"
+#include "server/workflows/history/restart_list.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -162,12 +163,7 @@ class Restart : public std::enable_shared_from_this<Restart> {
   }
 
   void add_to_list(Bytes id_suffix, Bytes fields, const Callback<client::Appended>& done) {
-    log_.append_one({.tag = list_,
-                     .data = text(R"({"as":)", json::quoted(options_.new_id), fields, '}'),
-                     .id = text(kRestartedPrefix, decided_at_, id_suffix),
-                     .passed = failed_.passed,
-                     .hold = client::Hold::kHold},
-                    done);
+    list_copy(log_, list_, options_.new_id, text(decided_at_, id_suffix), fields, failed_.passed, done);
   }
 
   // An erasure of any record of the round covers its first.
