@@ -31,8 +31,8 @@ class FunctionKeys(unittest.TestCase):
         self.addCleanup(self.cluster.close)
         [self.engine] = self.cluster.nodes("engine")
 
-    def serve(self):
-        variables = {"METALOG_ENDPOINT": self.engine["address"], "METALOG_TOKEN": self.cluster.token("--all")}
+    def serve(self, rights=("--all",)):
+        variables = {"METALOG_ENDPOINT": self.engine["address"], "METALOG_TOKEN": self.cluster.token(*rights)}
         for kind, listener in self.listeners.items():
             program = [sys.executable, "functions.py"] if kind == "wsgi" else ["node", "functions.js"]
             process = subprocess.Popen(
@@ -48,6 +48,9 @@ class FunctionKeys(unittest.TestCase):
 
     def status_of(self, kind, key, prefix, **fields):
         """It is 410 if the call is believed, since the workflow has no history."""
+        return self.answer_to(kind, key, prefix, **fields).status
+
+    def answer_to(self, kind, key, prefix, **fields):
         call = {"id": f"{kind}/ship/acme/1", "prefix": prefix, "time": 0, "timeout_ms": 60_000} | fields
         body = json.dumps(call).encode()
         server = http.client.HTTPConnection(*self.listeners[kind].getsockname(), timeout=PATIENCE_S)
@@ -55,11 +58,20 @@ class FunctionKeys(unittest.TestCase):
         server.request(
             "POST", "/", body, {"Metalog-Signature": "v1=" + hmac.digest(key, body, "sha256").hex()}
         )
-        return server.getresponse().status
+        return server.getresponse()
 
     def change_secret(self, step):
         advice = command("secret", self.cluster.secret, step)
         eventually(step, lambda: f" {metrics([self.engine['http']])['secrets_fingerprint']:.0f}," in advice)
+
+    def test_an_unsigned_call_learns_nothing_of_the_code(self):
+        self.begin()
+        self.serve([it for kind in KINDS for right in ("--read", "--append") for it in (right, f"{kind}/")])
+        for kind in KINDS:
+            self.assertEqual(self.status_of(kind, b"", f"{kind}/", loans=[None]), 401)
+            answer = self.answer_to(kind, b"", "")  # The function's token may not have this prefix's keys.
+            self.assertEqual(answer.status, 500)
+            self.assertRegex(answer.read().decode(), r"\Athis function's client got forbidden[^/\n]*\s*\Z")
 
     def test_a_retired_key_stops_working(self):
         self.begin()

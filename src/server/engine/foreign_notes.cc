@@ -5,6 +5,7 @@
 #include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/record.h"
+#include "common/wire/table_piece.h"
 
 namespace metalog::engine {
 namespace {
@@ -22,8 +23,8 @@ std::string timer_of(const RecordView& note) {
   return until.number() ? text(R"({"until":)", until.spelling(), '}') : "{}";
 }
 
-// The dispatchers' own records in these have only IDs, states, timers, counts and hashes. Any other tag of
-// theirs is hidden.
+// The dispatchers' own records in these have only IDs, states, timers, counts and hashes, but for the
+// origins in a table's pieces. Any other tag of theirs is hidden.
 bool is_for_lists(Bytes tag) {
   constexpr std::array<Bytes, 5> kKinds{"notes", "dispatchers", "completed", "failed", "cancelled"};
   if (!wire::is_dispatchers(tag)) return false;
@@ -48,11 +49,15 @@ Buffer without_foreign_data(Bytes items, const Env& env, Address client) {
   Buffer blank;
   for (Item item; take_item(items, item);) {
     const RecordView& record = item.record;
-    const bool is_foreign = !may_see_whole(record, env, client);
     blank.clear();
-    if (is_foreign) append_record(blank, record.tag, kind_of(record.id), {}, timer_of(record));
+    if (!may_see_whole(record, env, client)) {
+      append_record(blank, record.tag, kind_of(record.id), {}, timer_of(record));
+    } else if (is_for_lists(record.tag) && record.id.starts_with(dispatcher::table_piece::kPiecePrefix)) {
+      append_record(blank, record.tag, record.id, {},
+                    dispatcher::table_piece::without_origins(record.data).view());
+    }
     append_item(shown, item.seq, item.time_ms | (item.batch_continues ? kBatchContinues : 0),
-                is_foreign ? blank.view() : record.bytes);
+                blank.empty() ? record.bytes : blank.view());
   }
   return shown;
 }

@@ -53,11 +53,15 @@ std::string hashed_label(Bytes value) {
   return to_hex(std::string(digest.begin(), digest.begin() + 8));
 }
 
+std::string label_for(Bytes name, bool has_tenants) {
+  return has_tenants && !name.empty() ? hashed_label(name) : escaped_label(name);
+}
+
 }  // namespace
 
 void add_queue_metrics(NodeHealth& health, const objects::QueueSizes& sizes, bool has_tenants) {
   for (const auto& [name, size] : sizes.all()) {
-    const std::string labels = "queue=\"" + (has_tenants ? hashed_label(name) : escaped_label(name)) + "\"";
+    const std::string labels = "queue=\"" + label_for(name, has_tenants) + "\"";
     const auto add = [&](const char* metric, const char* help, double value) {
       health.labelled.push_back({labels, {metric, help, Metric::Kind::kGauge, value}});
     };
@@ -67,10 +71,10 @@ void add_queue_metrics(NodeHealth& health, const objects::QueueSizes& sizes, boo
   }
 }
 
-void add_function_metrics(NodeHealth& health, Bytes prefix, Bytes version,
-                          const std::vector<Metric>& metrics) {
-  const std::string labels =
-      "function=\"" + escaped_label(prefix) + "\",version=\"" + escaped_label(version) + "\"";
+void add_function_metrics(NodeHealth& health, Bytes prefix, Bytes version, const std::vector<Metric>& metrics,
+                          bool has_tenants) {
+  const std::string labels = "function=\"" + label_for(prefix, has_tenants) + "\",version=\"" +
+                             label_for(version, has_tenants) + "\"";
   for (const Metric& metric : metrics) health.labelled.push_back({labels, metric});
 }
 

@@ -9,9 +9,9 @@ namespace metalog::http {
 
 // The metrics need no token. So if the cluster has tenants, a queue is labelled by a hash of its name.
 void add_queue_metrics(NodeHealth& health, const objects::QueueSizes& sizes, bool has_tenants);
-// An admin has chosen a function's prefix, as a tenant's name.
-void add_function_metrics(NodeHealth& health, Bytes prefix, Bytes version,
-                          const std::vector<Metric>& metrics);
+// So is a function, by hashes of its prefix and its version.
+void add_function_metrics(NodeHealth& health, Bytes prefix, Bytes version, const std::vector<Metric>& metrics,
+                          bool has_tenants);
 
 Response render_health(const NodeHealth& health);
 // Prometheus's text format.

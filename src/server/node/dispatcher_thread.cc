@@ -118,7 +118,7 @@ class Driver final : public DispatcherThread {
     Metrics metrics = future.get();
     health.dispatcher = std::move(metrics.first);
     for (const auto& [prefix, version, each] : metrics.second)
-      http::add_function_metrics(health, prefix, version, each);
+      http::add_function_metrics(health, prefix, version, each, options_.security != nullptr);
   }
 
   void check(std::string id, std::string version, client::Callback<std::string> done) override {

@@ -11,19 +11,10 @@
 
 #include "common/base/buffer.h"
 #include "common/wire/record.h"
+#include "common/wire/table_piece.h"
 #include "common/wire/tag.h"
 
 namespace metalog::dispatcher {
-
-// What a workflow's last note says. Saved tables have these values.
-enum class Phase : uint8_t {
-  kRunning,
-  kWaiting,
-  kRetrying,
-  kLost,  // Its history is gone. It stays until its parent has been told.
-  kEnded,
-  kSelfRun,  // Its own process runs it, so only lists need it. No note but a start or a result changes that.
-};
 
 inline constexpr size_t kPhases = static_cast<size_t>(Phase::kSelfRun) + 1;
 
@@ -83,21 +74,6 @@ struct [[gnu::packed]] Workflow {
 
 inline constexpr size_t kMostLabels = 8;
 using LabelHashes = std::array<uint32_t, kMostLabels>;  // Zeros follow the last.
-
-// Hashes of the name that a step gives its limit.
-struct LimitName {
-  static LimitName of(Bytes name, const TagHasher& hasher);
-
-  uint64_t whole = 0;
-  uint64_t stem = 0;  // What precedes its first slash.
-};
-
-// What a workflow's last suspension says of the limit that its next steps have.
-struct LimitWait {
-  LimitName name;
-  uint64_t suspension = 0;
-  uint16_t places = 0;
-};
 
 // A table also has each schedule, under its tag, for the sake of its timer. It is in no count.
 inline constexpr Bytes kSchedulesPrefix = "$workflows/schedules/";

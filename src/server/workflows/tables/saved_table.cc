@@ -1,5 +1,6 @@
 #include "server/workflows/tables/saved_table.h"
 
+#include "common/wire/table_piece.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/history/notes.h"
 #include "server/workflows/history/traits.h"
@@ -7,73 +8,17 @@
 namespace metalog::dispatcher {
 namespace {
 
-constexpr uint8_t kVersion = 3;
-// From cluster version 3 on. It adds rows for departures, which have only a start, with the phase kEnded, and
-// ends each other row with a RowOrigin.
-constexpr uint8_t kVersionWithDepartures = 4;
-constexpr Bytes kPiecePrefix = "piece/";
+using namespace table_piece;
+
 // A piece can't know its own sequence number.
 constexpr uint64_t kThisPiece = UINT64_MAX;
 
-// Version 1 has only these parts of a header and of a row.
-struct HeaderStart {
-  uint8_t version = kVersion;
-  uint64_t as_of = 0;
-  uint64_t first = 0;
-  uint64_t last = 0;
-};
-
-struct RowStart {
-  ShortBytes id;
-  Phase phase{};
-  uint64_t due_ms = 0;
-  uint32_t started_low = 0;
-  uint16_t failures = 0;
-  std::optional<uint64_t> wall_due_ms;
-};
-
-struct HeaderEnd {
-  uint64_t erasures = 0;
-  bool has_parents = false;
-};
-
-struct RowEnd {
-  uint16_t started_high = 0;
-  Bytes parents;
-};
-
-// Since version 3. So many hashes of labels follow it.
-struct RowTraits {
-  bool is_new = false;
-  uint32_t active_s = 0;
-  uint32_t fair_key = 0;
-  std::optional<LimitWait> limit;
-  uint8_t labels = 0;
-};
-
-struct RowOrigin {
-  ShortBytes version;
-  ShortBytes traceparent;
-};
-
-template <class Start, class End>
-struct Parts {
-  Start start;
-  End end;
-};
-using PieceHeader = Parts<HeaderStart, HeaderEnd>;  // Rows follow it.
 using Row = Parts<RowStart, RowEnd>;
 
 PieceHeader header_naming(const SavedTable& newest, ClusterVersion cluster) {
   return {{cluster >= kThirdClusterVersion ? kVersionWithDepartures : kVersion, newest.as_of, newest.first,
            newest.last},
           {newest.erasures, newest.is_whole}};
-}
-
-bool take_header(Bytes& piece, PieceHeader& header) {
-  const uint8_t& version = header.start.version;
-  return take(piece, header.start) &&
-         (version == 1 || (version > 1 && version <= kVersionWithDepartures && take(piece, header.end)));
 }
 
 // Earlier releases let any client append here. A table can be made anew, so what is no piece names none.
