@@ -24,8 +24,9 @@ std::string describe_states(const View& answer) {
   answer["states"].for_each_element([&](const View& key) {
     const uint64_t version = key["version"].count();
     out += escaped(key["key"].text());
-    out += version == 0 ? "\tno state\n"
-                        : text("\tversion ", version, '\t', escaped(key["state"].spelling()), '\n');
+    out += version == 0 ? "\tno state" : text("\tversion ", version, '\t');
+    if (version != 0) append_json_line(out, key["state"].spelling());
+    out += '\n';
   });
   return out;
 }

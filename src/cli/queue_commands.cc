@@ -39,6 +39,10 @@ Result<std::vector<std::string>> items_of(const Arguments& arguments) {
   if (!input) return input.failure();
   std::vector<std::string> lines;
   boost::split(lines, *input, [](char letter) { return letter == '\n' || letter == '\r'; });
+  // Files from Windows begin with a byte order mark, and several may have been joined.
+  for (std::string& line : lines) {
+    if (constexpr Bytes kMark = "\xef\xbb\xbf"; line.starts_with(kMark)) line.erase(0, kMark.size());
+  }
   std::erase(lines, "");
   return lines;
 }
@@ -51,9 +55,10 @@ Status put(const Arguments& arguments, client::Client& client) {
   std::string body = R"({"jobs":[)";
   for (size_t index = 0; index < jobs->size(); ++index) {
     // The engine checks the rest, but this one mustn't pass for several.
-    if (!View::of((*jobs)[index]).exists())
+    const View job = View::of((*jobs)[index]);
+    if (!job.exists())
       return Failure{text("invalid: job ", index + 1, " isn't JSON. Text needs its double quotes")};
-    body += text(index == 0 ? "" : ",", R"({"body":)", (*jobs)[index], R"(,"delay":)", std::fixed,
+    body += text(index == 0 ? "" : ",", R"({"body":)", job.spelling(), R"(,"delay":)", std::fixed,
                  arguments.delay_s);
     if (!arguments.ids.empty()) body += R"(,"id":)" + json::quoted(arguments.ids[index]);
     body += '}';
@@ -81,7 +86,7 @@ Status take(const Arguments& arguments, client::Client& client) {
   View::of(answer->body)["jobs"].for_each_element([&](const View& job) {
     out += text(job["receipt"].text(), '\t', job["attempt"].count(), '\t');
     append_escaped(out, job["id"].text());
-    append_escaped(out += '\t', job["body"].spelling());
+    append_json_line(out += '\t', job["body"].spelling());
     out += '\n';
   });
   return print_outcome(out);

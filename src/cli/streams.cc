@@ -25,16 +25,23 @@ Status print_outcome(const std::string& line) {
 
 void append_escaped(std::string& out, std::string_view bytes) {
   std::string quoted;
-  json::append_string(quoted, bytes);
+  append_json_line(quoted, json::quoted(bytes));
   for (size_t i = 1; i + 1 < quoted.size(); ++i) {
     if (quoted[i] == '\\' && quoted[++i] != '"') out += '\\';
-    // JSON leaves DEL and the C1 controls alone, and terminals obey those too.
-    const bool is_c1 = quoted[i] == '\xc2' && static_cast<uint8_t>(quoted[i + 1]) < 0xa0;
-    if (is_c1 || quoted[i] == '\x7f') {
+    out += quoted[i];
+  }
+}
+
+// JSON has C0 controls only between its tokens, as white space. It leaves DEL and the C1 controls alone in
+// its strings, and terminals obey those too.
+void append_json_line(std::string& out, std::string_view json) {
+  for (size_t i = 0; i < json.size(); ++i) {
+    const bool is_c1 = json[i] == '\xc2' && i + 1 < json.size() && static_cast<uint8_t>(json[i + 1]) < 0xa0;
+    if (is_c1 || json[i] == '\x7f') {
       i += is_c1 ? 1 : 0;
-      out += "\\u00" + boost::algorithm::hex_lower(quoted.substr(i, 1));
+      out += "\\u00" + boost::algorithm::hex_lower(std::string(1, json[i]));
     } else {
-      out += quoted[i];
+      out += static_cast<uint8_t>(json[i]) < ' ' ? ' ' : json[i];
     }
   }
 }

@@ -153,6 +153,9 @@ TEST(Config, BadSyntaxShowsItsLine) {
 
 TEST(Quantity, IsExactOrRefused) {
   EXPECT_EQ(*parse_quantity("30 TB", Unit::kBytes), 30'000'000'000'000);
+  EXPECT_EQ(*parse_quantity("500B", Unit::kBytes), 500);
+  EXPECT_EQ(*parse_quantity("8388608", Unit::kBytes), 8 * kMiB);
+  EXPECT_FALSE(parse_quantity("500", Unit::kBytes));
   EXPECT_EQ(*parse_quantity("0.25ms", Unit::kNanoseconds), 250'000);
   EXPECT_EQ(format_quantity(90'000'000'000, Unit::kNanoseconds), "90s");
   for (const char* wrong : {"", "MiB", "-1", "1.2.3MiB", "1e3", "5 cows", "0.1B", "99999999TiB"}) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "common/base/text.h"
+#include "common/base/types.h"
 
 namespace metalog {
 namespace {
@@ -60,6 +61,9 @@ Result<uint64_t> parse_quantity(Bytes text, Unit unit) {
     if (value >= 0x1p63L) return Failure{metalog::text("'", text, "' is too large")};
     // Zero often means "no limit", so a small number must not round to it.
     if (number > 0 && value < 1) return wrong;
+    if (unit == Unit::kBytes && name.empty() && number > 0 && value < kMiB)
+      return Failure{
+          metalog::text("'", text, "' needs a unit, as in \"", digits, "GiB\" or \"", digits, "B\"")};
     return static_cast<uint64_t>(value);
   }
   return wrong;
