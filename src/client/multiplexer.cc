@@ -253,12 +253,15 @@ void Multiplexer::set_date(Operation& operation, SeqNum since) {
 }
 
 // A little short of the deadline, so that the engine's own account of a failure arrives in time. If there are
-// other engines it is shorter still, in case this one is cut off from the cluster.
+// other engines it is shorter still, in case this one is cut off from the cluster. But the log may only be
+// slow, so after three failures it gets as long as the call has been trying.
 Milliseconds Multiplexer::attempt_timeout(const Operation& operation, Time from) const {
   Duration timeout = operation.deadline - from;
   timeout -= std::min<Duration>(timeout / 10, 50ms);
   if (options_.retry && engines_->size() > 1 && options_.silence_limit < 1h) {
-    timeout = std::min<Duration>(timeout, doubled(options_.silence_limit, operation.failures, 2));
+    const Duration tried = operation.failures > 2 ? clock_.real() - operation.wait_until : Duration();
+    timeout =
+        std::min(timeout, std::max<Duration>(doubled(options_.silence_limit, operation.failures, 2), tried));
   }
   return std::max(std::chrono::ceil<Milliseconds>(timeout), Milliseconds(1));
 }

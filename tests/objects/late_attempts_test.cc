@@ -46,7 +46,7 @@ class LateAttempts : public ObjectStories {
 };
 
 TEST_F(LateAttempts, NoOtherCallerCommitsAnOperationWhoseIdIsGone) {
-  const Apply charge{{"charge", "1"}, 1, {}, kNever};
+  const Apply charge{{"charge", "1"}, 1, {}, kNever, "the only one"};
   EXPECT_TRUE(commit(result_of(cluster, attempt(&Objects::apply, "key", charge))));
   outlast_ids_of("key");
   const std::array calls{apply("alone"), apply("holder"), attempt(&Objects::apply, "key", charge)};

@@ -130,7 +130,7 @@ TEST_F(ObjectLosses, NoTrimmedRecordButAValueDeletesAJob) {
     trim_all();
     EXPECT_TRUE(call(first, &Objects::measure_queue, "jobs"));
     cluster.run_for(6s);
-    EXPECT_TRUE(call(second, &Objects::use_queue, "jobs", Settle{{99, 1}}));
+    EXPECT_TRUE(failed_with(call(second, &Objects::use_queue, "jobs", Settle{{99, 1}}), ErrorCode::kInvalid));
     cluster.run_for(11s);
     trim_all();
     EXPECT_EQ(bodies_of(take_patiently(first)), body);
@@ -318,7 +318,6 @@ TEST_F(ObjectLosses, NorDoesOneOfALetterThatIsTrimmed) {
   for (const char* body : {"1", "2", "3"}) put(body);
   EXPECT_EQ(bodies_of(take(first, {3, 10ms, 1})), "123");
   put("4");
-  const uint64_t done = tail();
   cluster.run_for(3s);
   std::vector<std::pair<std::string, uint64_t>> taken;
   json_in(call(first, &Objects::use_queue, letters, Take{9, 1h, 5}))["jobs"].for_each_element(
@@ -326,7 +325,11 @@ TEST_F(ObjectLosses, NorDoesOneOfALetterThatIsTrimmed) {
         taken.emplace_back(job["id"].text(), Receipt::parse(job["receipt"].text()).value().seq);
       });
   ASSERT_THAT(taken, testing::SizeIs(3));
-  EXPECT_EQ(bodies_of(take(first, {1, 1h, 1})), "4");
+  const auto fourth = take(first, {1, 1h, 1});
+  EXPECT_EQ(bodies_of(fourth), "4");
+  uint64_t done = 0;
+  json_in(result_of(cluster, fourth))["jobs"].for_each_element(
+      [&](const json::View& job) { done = Receipt::parse(job["receipt"].text()).value().seq; });
   EXPECT_TRUE(acknowledge("jobs", done));
   const Error trimmed{.code = ErrorCode::kTrimmed};
   EXPECT_TRUE(call(first, &Objects::put_back, RepeatedPut{"jobs", taken[0].first, "1", 0ms, trimmed}));

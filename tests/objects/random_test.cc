@@ -112,7 +112,7 @@ class RandomRun {
     Transact transact{keys, text(++ids_), 1, cluster_.state().tail().value};
     for (std::string answer;; ++transact.losses) {
       ObjectServer& server = any();
-      const Apply apply{{transact.id, "1"}, 1, transact.after, kNever};
+      const Apply apply{{transact.id, "1"}, 1, transact.after, kNever, random_.chance(0.7) ? "new" : "old"};
       const Task<Reply<Answer>> asking = keys.size() == 1 ? ask(server, 0s, &Objects::apply, keys[0], apply)
                                                           : ask(server, 0s, &Objects::transact, transact);
       Reply<Answer> reply = co_await asking;

@@ -1,5 +1,7 @@
 #include "objects/rig.h"
 
+#include "client/request.h"
+
 namespace metalog::objects {
 
 class ObjectServer::DelayingLog final : public Log {
@@ -9,6 +11,7 @@ class ObjectServer::DelayingLog final : public Log {
   void read(const client::Read& read, client::Callback<client::Page> done) override {
     ++server_.reads;
     if (server_.expired_tokens.contains(token_)) return refuse(done, {.code = ErrorCode::kUnauthenticated});
+    if (const std::optional<Error> mistake = mistake_in(read)) return refuse(done, *mistake);
     const auto delay = server_.read_delays.find(std::string(read.tag));
     if (delay == server_.read_delays.end()) return server_.log().read(read, done);
     const auto send = [&server = server_, read, done, tag = delay->first, id = std::string(read.id)] {
@@ -20,6 +23,7 @@ class ObjectServer::DelayingLog final : public Log {
     server_.cluster_.world().scheduler().after(delay->second, send);
   }
   void append(const client::Batch& batch, client::Callback<client::Appended> done) override {
+    if (const std::optional<Error> mistake = mistake_in(batch)) return refuse(done, *mistake);
     if (server_.full_tags.contains(std::string(batch.tag)))
       return refuse(done, {.code = ErrorCode::kDiskFull, .retry = true});
     if (const auto overtake = std::exchange(server_.before_next_append, nullptr))
@@ -28,7 +32,11 @@ class ObjectServer::DelayingLog final : public Log {
     server_.log().append(batch, done);
   }
   void release(const client::Release& release, client::Callback<std::string> done) override {
-    server_.log().release(release, done);
+    if (server_.release_delay == 0s) return server_.log().release(release, done);
+    const auto send = [&server = server_, release, done, tag = std::string(release.tag)] {
+      server.log().release({tag, release.before, release.upto}, done);
+    };
+    server_.cluster_.world().scheduler().after(server_.release_delay, send);
   }
   void held(const client::ListHeld& list, client::Callback<client::HeldPage> done) override {
     server_.log().held(list, done);
@@ -40,6 +48,12 @@ class ObjectServer::DelayingLog final : public Log {
   }
 
  private:
+  // As a session finds it. A forged value can lead to one.
+  static std::optional<Error> mistake_in(const auto& operation) {
+    client::Request request;
+    return client::prepare(operation, request);
+  }
+
   void append_after(const std::function<void()>& overtake, const client::Batch& batch,
                     const client::Callback<client::Appended>& done) {
     CHECK(batch.entries.size() == 1);

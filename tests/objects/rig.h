@@ -29,7 +29,8 @@ class ObjectServer {
   bool is_idle() const { return !objects_ || objects_->is_idle(); }
 
   std::map<std::string, Duration> read_delays;  // By tag.
-  std::set<std::string> full_tags;              // Appends to these are refused.
+  Duration release_delay{};
+  std::set<std::string> full_tags;  // Appends to these are refused.
   std::set<std::string> expired_tokens;
   std::function<void()> before_next_append;  // That append waits long enough for this to land first.
   ClusterVersion cluster_version = kSecondClusterVersion;

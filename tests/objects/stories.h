@@ -24,9 +24,9 @@ class ObjectStories : public testing::Test {
     return json_in(result_of(cluster, acquiring))["fence"].count();
   }
 
-  Task<Reply<Answer>> apply(const std::string& id) {
-    return first.ask([id](Objects& objects, const auto& caller) {
-      objects.apply(caller, "key", {{id, "1"}, 1, {}, kNever});
+  Task<Reply<Answer>> apply(const std::string& id, const std::string& reducer = "the only one") {
+    return first.ask([id, reducer](Objects& objects, const auto& caller) {
+      objects.apply(caller, "key", {{id, "1"}, 1, {}, kNever, reducer});
     });
   }
 

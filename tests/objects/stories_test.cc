@@ -58,6 +58,21 @@ TEST_F(ObjectStories, ACallerWhoseOwnOperationFailedIsNotGivenAnothersRefusal) {
   EXPECT_TRUE(failed_with(commit(calls[2], too_deep), ErrorCode::kTooLarge));
 }
 
+TEST_F(ObjectStories, ATurnHasOnlyTheOperationsOfItsOwnReducer) {
+  for (const std::string own : {"old", ""}) {
+    const std::array calls{apply(own + "0", "first"), apply(own + "1", own), apply(own + "2", "new"),
+                           apply(own + "3", own), apply(own + "4", "")};
+    const Commit head{
+        {"key"}, 1, KeyTurn::parse(json_in(result_of(cluster, calls[0]))["turn"].text()).value()};
+    EXPECT_TRUE(call(first, &Objects::commit, head, std::string(R"({"states":[],"operations":[]})")));
+    std::string ids;
+    json_in(result_of(cluster, calls[1]))["operations"].for_each_element(
+        [&](const json::View& operation) { ids += operation["id"].text(); });
+    EXPECT_EQ(ids, own.empty() ? "1" : "old1old3");
+    cluster.run_for(10s);
+  }
+}
+
 TEST_F(ObjectStories, ATransactionIsAllOrNothingWhereverItsEngineFreezes) {
   std::set<std::vector<uint64_t>> outcomes;
   for (Duration delay = 0us; delay < 8ms; delay += 20us) {

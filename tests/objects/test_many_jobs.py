@@ -1,5 +1,6 @@
 """Many jobs in one call, through Python and the command line."""
 
+import dataclasses
 import json
 import subprocess
 
@@ -57,8 +58,29 @@ class ManyJobs(ObjectCase):
         with self.assertRaisesRegex(metalog.IdReused, 'except for the IDs "2":') as raised:
             self.queue.put_many(jobs_of(1, 2, 3))
         self.assertEqual(raised.exception.outcome, "unknown")
-        self.assert_refused("id_reused", self.queue.put_many, jobs_of(1, 2, 3))
+        # A duplicate may be the answer to the engine's own second attempt.
+        with self.assertRaises(metalog.IdReused) as raised:
+            self.queue.put_many(jobs_of(1, 2, 3))
+        self.assertEqual(raised.exception.outcome, "unknown")
+        self.assert_refused("id_reused", self.queue.put_many, jobs_of(2))
         self.assertCountEqual([job.body for job in self.queue.take(9)], ["another", "job 1", "job 3"])
+
+    def test_a_job_that_comes_twice_is_put_once(self):
+        self.assertCountEqual(self.queue.put_many(jobs_of(1, 2, 1)), [False, False, True])
+        with self.assertRaisesRegex(metalog.IdReused, 'except for the IDs "3":'):
+            self.queue.put_many([NewJob("one", "3"), NewJob("another", "3")])
+        self.assertCountEqual([job.id for job in self.queue.take(9)], "123")
+
+    def test_another_queues_receipts_are_refused(self):
+        self.queue.put_many(jobs_of(1, 2))
+        done, open = self.queue.take(2)
+        done.ack()
+        for name in self.name + "-unused", self.queue.dead_letters.name:
+            foreign = dataclasses.replace(open, queue=Queue(self.client, name))
+            self.assert_refused("invalid", foreign.ack)
+            with self.assertRaisesRegex(metalog.MetalogError, f"{open.receipt} isn't of the queue"):
+                foreign.queue.ack_many([foreign])
+        self.assertEqual(self.queue.ack_many([done, open]), [])
 
     def test_dead_letters_are_named_and_can_be_put_back_together(self):
         self.queue.put_many(jobs_of(1, 2, 3))
@@ -79,7 +101,6 @@ class ManyJobs(ObjectCase):
         self.queue.put(0)
         receipt = self.queue.take()[0].receipt
         for code, job in [
-            ("invalid", '{"body": 1, "id": "a"}'),
             ("invalid", '{"body": 1, "id": ""}'),
             ("invalid", '{"body": 1, "id": 7}'),
             ("invalid", r'{"body": 1, "id": "\ud83c"}'),
@@ -117,3 +138,15 @@ class ManyJobs(ObjectCase):
         self.assertEqual([row[1:] for row in rows], [["1", "a", "[1,2]"], ["1", "b", "2"], ["1", "c", '"x"']])
         self.assertEqual(jobs("ack", input="\n".join(row[0] for row in rows)), (0, "acknowledged 3\n"))
         self.assertEqual(self.queue.size().depth, 0)
+
+        values = [{"name": "René", "note": 'a "b"\n\\ \x7f\x85'}, ["\t"]]
+        lines = "\ufeff" + "\r\n".join(json.dumps(it, separators=(",\t", ":")) for it in values)
+        self.assertEqual(jobs("put", input=lines), (0, "put 2; duplicates: 0\n"))
+        self.queue.put(values[0])
+        bodies = [line.split("\t", 3)[3] for line in jobs("take", "--max", "9")[1].splitlines()]
+        self.assertEqual([json.loads(it) for it in bodies], [*values, values[0]])
+        self.assertTrue(all(it.isprintable() for it in bodies), bodies)
+
+        metalog.State(self.client, self.name, lambda _, op: (op, None)).apply("-key", values[0])
+        shown = self.cluster.run("state", self.name + "-key")
+        self.assertEqual(json.loads(shown.split("\t")[2]), values[0])

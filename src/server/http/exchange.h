@@ -40,8 +40,9 @@ struct Request {
   // language. Node and Deno do too, and add Sec-Fetch-Mode or accept Brotli, which no page can do there.
   bool names_language = false;
   bool is_unlike_a_page = false;
-  bool from_console = false;  // It has the header Metalog-Console.
-  bool is_call = false;       // It came over the binary protocol, which has no redirects.
+  bool from_console = false;                 // It has the header Metalog-Console.
+  bool is_call = false;                      // It came over the binary protocol, which has no redirects.
+  std::pair<uint64_t, uint64_t> connection;  // Of such a call. No other in the cluster has these numbers.
   std::string body;
   Time arrived_after{};
   Duration waited{};  // For its admission. That is part of its timeout.

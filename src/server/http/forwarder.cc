@@ -44,21 +44,22 @@ void Forwarder::note_race(const std::string& key) {
   if (raced_at_.size() < kMostKeys) raced_at_[key] = now;
 }
 
-bool Forwarder::forward(Exchange& exchange, const std::string& key, bool is_commit,
-                        const std::function<void()>& otherwise,
+bool Forwarder::forward(Exchange& exchange, const Forwarding& how, const std::function<void()>& otherwise,
                         const std::function<void(const client::ApiAnswer&)>& on_jobs) {
-  const auto raced = raced_at_.find(key);
+  const auto raced = raced_at_.find(how.key);
   const Time now = monotonic_now();
-  if (raced == raced_at_.end() || now > raced->second + kForwardingTime + (is_commit ? kGraceForCommits : 0s))
+  if (raced == raced_at_.end() ||
+      now > raced->second + kForwardingTime + (how.is_commit ? kGraceForCommits : 0s))
     return false;
-  Peer* peer = choose(key, now);
+  Peer* peer = choose(how.key, now);
   if (peer == nullptr) return false;
   if (!peer->sessions) connect(*peer);
   const Sessions::Held session = peer->sessions.value().for_call(exchange.token);
   const Request& request = exchange.request;
   const client::Milliseconds timeout = std::min(kPatience, exchange.timeout.value_or(kPatience));
   session->api(
-      {"POST", target_for(request), request.body, exchange.take_id(), 0ms, timeout, true},
+      {"POST", target_for(request) + how.more_parameters, request.body, exchange.take_id(), 0ms, timeout,
+       true},
       [this, peer, otherwise, on_jobs, waits = exchange.call.blocking, respond = exchange.respond,
        carrier = carriers_.insert(carriers_.end(), session)](const client::Reply<client::ApiAnswer>& answer) {
         using enum client::ErrorCode;

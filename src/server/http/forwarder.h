@@ -9,6 +9,14 @@
 
 namespace metalog::http {
 
+struct Forwarding {
+  std::string key;  // Or a queue's name.
+  bool stays = false;
+  bool is_commit = false;
+  Duration wait{};
+  std::string more_parameters{};  // For the other engine, each after an ampersand.
+};
+
 class Forwarder {
  public:
   explicit Forwarder(const RouteContext& context);
@@ -18,8 +26,7 @@ class Forwarder {
   // Passes the call on without its wait. False if this engine is to serve it. `otherwise` runs if the other
   // engine has failed and done nothing, or has no job for a call that waits. `on_jobs` sees an answer that
   // has jobs, even if its caller has gone.
-  bool forward(Exchange& exchange, const std::string& key, bool is_commit,
-               const std::function<void()>& otherwise,
+  bool forward(Exchange& exchange, const Forwarding& how, const std::function<void()>& otherwise,
                const std::function<void(const client::ApiAnswer&)>& on_jobs);
 
  private:

@@ -125,7 +125,7 @@ void ObjectHost::serve_or_forward(Exchange& exchange, const std::optional<client
                         queue = how.key](const objects::Answer& answer) {
     if (caller.expired()) objects_.give_back(token, queue, answer);
   };
-  if (!forwarder_.forward(exchange, how.key, how.is_commit, otherwise, on_jobs)) serve_here();
+  if (!forwarder_.forward(exchange, how, otherwise, on_jobs)) serve_here();
 }
 
 void ObjectHost::wake_at(Time time) {

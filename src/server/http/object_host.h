@@ -8,13 +8,6 @@
 
 namespace metalog::http {
 
-struct Forwarding {
-  std::string key;  // Or a queue's name.
-  bool stays = false;
-  bool is_commit = false;
-  Duration wait{};
-};
-
 class ObjectHost {
  public:
   // No copy of it is called twice.

@@ -18,13 +18,15 @@ class Producer {
   Producer(ObjectHost& host, const Exchange& exchange, std::string queue);
 
   void put(NewJob job, client::Callback<objects::Answer> done) const;
-  // With one append if all are new. Otherwise each is put by itself, and a failure names those that weren't.
+  // With one append if all are new and differ. Otherwise each is put by itself, and a failure names those
+  // that weren't.
   void put_many(std::vector<NewJob> jobs, client::Callback<objects::Answer> done) const;
 
  private:
   client::Milliseconds time_left() const;
   void append(std::span<const NewJob> jobs, client::Callback<client::Appended> done) const;
-  void put_each(const std::vector<NewJob>& jobs, const client::Callback<objects::Answer>& done) const;
+  void put_each(const std::vector<NewJob>& jobs, bool batch_may_have_landed,
+                const client::Callback<objects::Answer>& done) const;
 
   ObjectHost& host_;
   client::Session& session_;
@@ -32,6 +34,7 @@ class Producer {
   std::string token_;
   std::string queue_;
   dispatcher::CallDate date_;
+  bool is_undated_;
   Time deadline_;
 };
 

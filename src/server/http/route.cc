@@ -83,12 +83,26 @@ std::optional<client::Milliseconds> Exchange::take_timeout() {
   return std::max(given.value_or(client::Options().timeout) - waited, client::Milliseconds(1));
 }
 
+// If a fault made it send several attempts, the oldest date can't tell what became of them.
+static bool hides_its_outcome(const client::Error& error) {
+  return error.code == ErrorCode::kTrimmed && !error.retry && error.outcome == client::Outcome::kUnknown;
+}
+
+// The caller is then where a lost answer would leave it.
+client::Error as_undated(const client::Error& error) {
+  if (!hides_its_outcome(error)) return error;
+  return {.outcome = client::Outcome::kUnknown,
+          .retry = true,
+          .message = "a fault interrupted the request, which has no date; send it again"};
+}
+
 // A request without a date may have been held up for any time. If its tag may have lost a record, it is sent
 // on to the same URL with a date, and only a caller that still waits can follow that.
 Respond Exchange::date_as_oldest(Respond wrapped, bool has_ids_in_body) {
   if (date.since || request.is_call || (request.idempotency_keys.empty() && !has_ids_in_body)) return wrapped;
   date.since = 1;
-  return [wrapped = std::move(wrapped), asked = request.query](Response response) {
+  is_undated = true;
+  return [wrapped = std::move(wrapped), asked = request.query, has_ids_in_body](Response response) {
     if (response.error && response.error->code == ErrorCode::kTrimmed && response.error->retry) {
       client::Error why = *response.error;
       why.message = text(
@@ -99,13 +113,8 @@ Respond Exchange::date_as_oldest(Respond wrapped, bool has_ids_in_body) {
       response.body = json::of(why);
       response.since = std::to_string(why.seq);
       response.location = text('?', asked, "&since=", why.seq);
-    } else if (response.error && response.error->code == ErrorCode::kTrimmed &&
-               response.error->outcome == client::Outcome::kUnknown) {
-      // A fault made it send several attempts, and the oldest date can't tell what became of them. So the
-      // caller is where a lost answer would leave it.
-      response = failure({.outcome = client::Outcome::kUnknown,
-                          .retry = true,
-                          .message = "a fault interrupted the request, which has no date; send it again"});
+    } else if (response.error && !has_ids_in_body && hides_its_outcome(*response.error)) {
+      response = failure(as_undated(*response.error));
     }
     wrapped(std::move(response));
   };

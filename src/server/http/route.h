@@ -34,7 +34,8 @@ struct Exchange {
 
   client::Passed take_since() const { return {date.arrived_after, date.since}; }
   // For an append that may repeat one which has its ID. If the request has no date, that gives it the oldest,
-  // and wraps the callback so that a refusal for its age becomes a redirect.
+  // and wraps the callback so that a refusal for its age becomes a redirect. A body with IDs makes several
+  // appends, so its handler applies `as_undated` to each.
   Respond date_as_oldest(Respond wrapped, bool has_ids_in_body = false);
   // The Idempotency-Key. Empty if there is none.
   std::string take_id();
@@ -67,7 +68,11 @@ struct Exchange {
   client::Session* session = nullptr;
   Call call;
   dispatcher::CallDate date{};
+  bool is_undated = false;  // So `date_as_oldest` has given it one.
 };
+
+// The error of an append under the oldest date, as its caller should get it.
+client::Error as_undated(const client::Error& error);
 
 Response answer_to_append(const client::Appended& appended);
 inline Response answer_as_given(const client::ApiAnswer& answer) { return {answer.status, answer.body}; }

@@ -1,6 +1,7 @@
 // The routes for shared state.
 #include <set>
 
+#include "common/base/joined.h"
 #include "server/http/object_host.h"
 #include "server/objects/limits.h"
 
@@ -39,21 +40,34 @@ void get(ObjectHost& host, Exchange& exchange) {
              [&host, keys](Caller caller) { return host.objects().get(std::move(caller), keys); });
 }
 
+// A call that names no reducer shares one with the other calls of its connection, unless that is a proxy's
+// or another engine's.
+std::string reducer_of_connection(const Exchange& exchange) {
+  const Request& request = exchange.request;
+  if (!request.is_call || exchange.query.count("forwarded") > 0) return "";
+  return joined("connection-", request.connection.first, "-", request.connection.second);
+}
+
 void apply_operation(ObjectHost& host, Exchange& exchange) {
   QueryString& query = exchange.query;
   const std::string key = query.take_needed("key");
+  const std::optional<std::string> reducer = query.take("reducer");
+  if (reducer && reducer->size() > kMaxReducerBytes)
+    query.fail(text("the parameter reducer may have at most ", kMaxReducerBytes, " bytes"));
   Apply apply{{take_needed_id(exchange), exchange.request.body},
               take_version(query),
               query.take_number("after"),
-              exchange.request.arrived_after};
+              exchange.request.arrived_after,
+              reducer ? *reducer : reducer_of_connection(exchange)};
   const auto fault = first_of({fault_in_name(key), fault_in_id(apply.operation.id),
                                fault_in_value("the operation", apply.operation.op)});
   // Another engine would take an old request for a new one.
-  const bool is_old = apply.arrived_after + kOldestToShare / 2 < monotonic_now();
+  Forwarding how{key, apply.arrived_after + kOldestToShare / 2 < monotonic_now()};
+  if (!reducer && !apply.reducer.empty()) how.more_parameters = "&reducer=" + apply.reducer;
   auto start = [&host, key, apply = std::move(apply)](Caller caller) mutable {
     return host.objects().apply(std::move(caller), key, std::move(apply));
   };
-  host.serve_or_forward(exchange, fault, std::move(start), {key, is_old});
+  host.serve_or_forward(exchange, fault, std::move(start), how);
 }
 
 void transact(ObjectHost& host, Exchange& exchange) {

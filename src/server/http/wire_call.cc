@@ -20,6 +20,7 @@ struct Envelope {
   Asker asker;
   Time arrived_after{};
   size_t token_bytes = 0;
+  Address client{};
 };
 
 void add_seconds(std::string& query, Bytes name, uint32_t ms) {
@@ -46,6 +47,7 @@ void fill(Request& request, const PassedCall& passed) {
   request.idempotency_keys.resize(call.id.empty() ? 0 : 1);
   if (!call.id.empty()) request.idempotency_keys[0] = Bytes(call.id);
   request.is_call = true;
+  request.connection = {static_cast<uint64_t>(passed.asker.boot), static_cast<uint64_t>(passed.client)};
   request.body = call.body;
   request.arrived_after = passed.arrived_after;
 }
@@ -71,7 +73,8 @@ void append_answer(Buffer& out, uint64_t number, const Response& response, bool 
 std::function<void()> WireCalls::pass(const PassedCall& passed) {
   std::unique_lock lock(mutex_);
   const bool is_first = inbox_.empty();
-  store(inbox_.extend(sizeof(Envelope)), Envelope{passed.asker, passed.arrived_after, passed.token.size()});
+  store(inbox_.extend(sizeof(Envelope)),
+        Envelope{passed.asker, passed.arrived_after, passed.token.size(), passed.client});
   inbox_.append(passed.token);
   encode_at(inbox_.extend(encoded_size(passed.call)), passed.call);
   const uint64_t number = ++passed_;
@@ -93,8 +96,11 @@ void WireCalls::serve_inbox() {
   }
   for (Bytes rest = serving_.view(); !rest.empty();) {
     const auto envelope = load<Envelope>(rest.data());
-    PassedCall passed{
-        {}, rest.substr(sizeof envelope, envelope.token_bytes), envelope.arrived_after, envelope.asker};
+    PassedCall passed{{},
+                      rest.substr(sizeof envelope, envelope.token_bytes),
+                      envelope.arrived_after,
+                      envelope.asker,
+                      envelope.client};
     rest.remove_prefix(sizeof envelope + envelope.token_bytes);
     CHECK(take(rest, passed.call));
     serve(++served_, passed);

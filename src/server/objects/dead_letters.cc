@@ -76,9 +76,19 @@ Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut
   co_return std::string();
 }
 
-// For a job that is no longer open.
-Task<Reply<bool>> is_dead(World& world, std::string queue, uint64_t item) {
+// Nothing is known of an item that may have been trimmed or erased.
+Task<Reply<bool>> never_had(const World& world, const std::string& items, uint64_t item) {
+  const client::Read read{.tag = items, .after = item - 1, .upto = item, .limit = 1};
+  const Reply<Page> page = co_await world.read(read);
+  if (!page && page.error().retry) co_return page.error();
+  co_return page ? page->empty() : failed_with(page, ErrorCode::kBeyondTail);
+}
+
+// For a job that is no longer open. It fails if that was never the queue's.
+Task<Reply<bool>> is_dead(World& world, std::string queue, Receipt receipt) {
+  const uint64_t item = receipt.seq;
   const std::string items = items_of(queue);
+  const Task<Reply<bool>> checking = never_had(world, items, item);
   const std::string dead_items = items_of(dead_letters_of(queue));
   const std::array searches{find_letter(world, dead_items, item), find_by_id(world, items, id_of_dying, item),
                             find_by_id(world, items, id_of_put_back, item)};
@@ -87,7 +97,10 @@ Task<Reply<bool>> is_dead(World& world, std::string queue, uint64_t item) {
     if (!found && found.error().retry) co_return found.error();
     if (found ? *found != 0 : failed_with(found, ErrorCode::kIdReused)) co_return true;
   }
-  co_return false;
+  const Reply<bool> is_anothers = co_await checking;
+  if (is_anothers && *is_anothers)
+    co_return invalid(text("the receipt ", receipt.text(), " isn't of the queue '", queue, "'"));
+  co_return is_anothers;
 }
 
 }  // namespace
@@ -98,6 +111,7 @@ Answer answer_to_put(const Appended& appended) {
 
 Task<Done> put_back(World& world, RepeatedPut put, LetterSearch search, CallPtr call) {
   call->in_doubt = true;
+  const bool may_be_put = may_have_had_effect(put.verdict);
   // A producer needs no right to read.
   World engines = world.as_engine();
   const Reply<std::string> letter = co_await find_letter_to_put_back(engines, put, search);
@@ -120,12 +134,13 @@ Task<Done> put_back(World& world, RepeatedPut put, LetterSearch search, CallPtr 
     if (call->date.since) batch.passed = client::Passed{world.timers.now(), call->date.since};
     put.verdict = co_await world.append(batch);
   }
-  call->answer(put.verdict ? Reply(answer_to_put(*put.verdict)) : put.verdict.error());
+  call->in_doubt = may_be_put || may_have_had_effect(put.verdict);
+  put.verdict ? call->answer(answer_to_put(*put.verdict)) : call->fail(put.verdict.error());
   co_return Done();
 }
 
-Task<Done> confirm_done(World& world, std::string queue, uint64_t item, CallPtr call) {
-  const Reply<bool> dead = co_await is_dead(world, queue, item);
+Task<Done> confirm_done(World& world, std::string queue, Receipt receipt, CallPtr call) {
+  const Reply<bool> dead = co_await is_dead(world, queue, receipt);
   if (!dead || *dead) call->fail(dead ? has_died() : dead.error());
   call->answer(Answer{200, "{}"});
   co_return Done();
@@ -135,7 +150,7 @@ Task<Done> confirm_all_done(World& world, std::string queue, Unacknowledged left
   call->in_doubt = true;  // Its other jobs are done.
   std::vector<Task<Reply<bool>>> searches;
   searches.reserve(left.gone.size());
-  for (const Receipt& receipt : left.gone) searches.push_back(is_dead(world, queue, receipt.seq));
+  for (const Receipt& receipt : left.gone) searches.push_back(is_dead(world, queue, receipt));
   for (size_t index = 0; index < searches.size(); ++index) {
     const Reply<bool> dead = co_await searches[index];
     if (!dead) call->fail(dead.error());

@@ -14,6 +14,11 @@ constexpr Milliseconds kTurnTime{500};
 constexpr Duration kUsualTurnTime = 10ms;
 constexpr size_t kTurnBytes = 256 * kKiB;
 
+// During a deploy, an old reducer would answer a new operation without having understood it.
+bool have_one_reducer(const Apply& first, const Apply& second) {
+  return !first.reducer.empty() && first.reducer == second.reducer && first.version == second.version;
+}
+
 }  // namespace
 
 void Key::apply(Apply apply, CallPtr call) {
@@ -107,7 +112,7 @@ bool Key::give_turn(const KeyState& key, const Waiters& waiters) {
     if (waiter->call->has_ended() || size_bytes > kTurnBytes) continue;
     if (holder == nullptr) holder = waiter;
     const bool is_shared =
-        !waiter->runs_only_itself && waiter->version == holder->version && waiter->arrived_after > oldest;
+        !waiter->runs_only_itself && have_one_reducer(*waiter, *holder) && waiter->arrived_after > oldest;
     if ((waiter != holder && !is_shared) || !ids.insert(waiter->operation.id).second) continue;
     waiter->is_in_turn = true;
     waiter->call->in_doubt = true;  // The holder may commit it at any time, through any engine.
@@ -175,8 +180,13 @@ Task<Done> Key::append(const KeyState& key, const Waiters& waiters, Time began) 
           answer_to_repeat(waiter.is_in_turn ? found->second->op : waiter.operation.op, *found->second));
       ++answered;
     }
+    // Those who are answered couldn't join another reducer's turn, so that needn't wait for them.
+    const Apply& holder = **std::ranges::find_if(waiters, &Waiter::is_in_turn);
+    const bool is_anothers_turn = std::ranges::any_of(
+        waiters_, [&](const Waiter& it) { return !it.call->has_ended() && !have_one_reducer(it, holder); });
     drop_ended();
-    if (answered > 1 || !waiters_.empty()) co_await gather(waiters_, answered, now() - began);
+    if (!is_anothers_turn && (answered > 1 || !waiters_.empty()))
+      co_await gather(waiters_, answered, now() - began);
     co_return Done();
   }
   committer->in_doubt = leaves_doubt(written.error());

@@ -1,5 +1,5 @@
 // Combines the operations that wait for one key. The engine has no reducer, so it gives one of their callers
-// a turn: that caller runs them all, and one append commits the result.
+// a turn: that caller runs all that are meant for the same reducer, and one append commits the result.
 #pragma once
 
 #include <list>
@@ -18,6 +18,8 @@ struct Apply {
   uint64_t version = 0;
   std::optional<uint64_t> after{};  // As in `search`.
   Time arrived_after{};
+  // Callers that give the same one run the same code. If it is empty, nobody else is known to.
+  std::string reducer{};
 };
 
 class Key final : public Object {

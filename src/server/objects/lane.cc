@@ -48,8 +48,12 @@ bool LaneValue::has_finished(uint64_t seq) const {
   return seq <= cursor && !std::ranges::binary_search(open, seq, {}, &OpenJob::seq);
 }
 
+// Whoever may append to the queue's tag can have written it, and a round's work grows with its size. Jobs
+// that come back from their lists take a lane to two and a half times its limit at most.
 bool LaneValue::is_sound() const {
-  return std::ranges::adjacent_find(open, std::greater_equal(), &OpenJob::seq) == open.end() &&
+  const auto is_job = [](const OpenJob& job) { return job.seq > 0 && job.phase <= kParked; };
+  return open.size() <= 3 * kMaxOpenJobs && std::ranges::all_of(open, is_job) &&
+         std::ranges::adjacent_find(open, std::greater_equal(), &OpenJob::seq) == open.end() &&
          (open.empty() || open.back().seq <= cursor);
 }
 

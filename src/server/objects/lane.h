@@ -30,7 +30,7 @@ struct OpenJob {
   uint32_t attempts = 0;  // The deliveries that weren't given back.
   bool is_last_delivery = false;
   uint32_t renewals = 0;
-  uint64_t ms = 0;  // The Unix time that it waits for, or the length of its lease.
+  uint64_t ms = 0;  // The Unix time that it waits for, or its lease's length, with a part of its mark.
 };
 
 struct LaneValue {

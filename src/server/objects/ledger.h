@@ -61,7 +61,8 @@ class Ledger : public Object {
     bool has_open_write = false;     // An earlier round's may have carried it out.
     Timers::Timer impatience{};      // While it awaits the end of a round.
 
-    bool is_lessee() const { return gets_lease && call->date.since && !call->id.empty(); }
+    bool is_dated() const { return call->date.since && !call->id.empty(); }
+    bool is_lessee() const { return gets_lease && is_dated(); }
     // The round's value is written even if the call times out first, so the doubt begins here.
     void decide_by(std::function<Reply<Answer>(uint64_t seq)> answer) {
       verdict = std::move(answer);

@@ -10,6 +10,7 @@ namespace metalog::objects {
 // A queue's name leaves room for the endings of its other tags.
 inline constexpr size_t kMaxNameBytes = 230;
 inline constexpr size_t kMaxOperationIdBytes = 120;
+inline constexpr size_t kMaxReducerBytes = 120;
 // For a state, an operation, an answer and a job.
 inline constexpr size_t kMaxValueBytes = 64 * kKiB;
 inline constexpr size_t kMaxValueLevels = 100;

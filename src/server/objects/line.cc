@@ -7,7 +7,6 @@ namespace metalog::objects {
 namespace {
 
 constexpr char kTicketStart = '\xff';
-constexpr size_t kMostPlaces = 128;
 
 uint64_t ticket_in(Bytes place) {
   uint64_t ticket = 0;

@@ -11,6 +11,8 @@ namespace metalog::objects {
 
 class Line {
  public:
+  static constexpr size_t kMostPlaces = 128;
+
   // A place is a byte that no ID has, a ticket, a space and the waiter's ID. One that cluster version 1
   // has left is just the ID, and its ticket is zero.
   explicit Line(std::vector<std::string>& places) : places_(places) {}

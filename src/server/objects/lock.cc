@@ -33,6 +33,8 @@ Time Lock::observe(const LockValue& value) {
 }
 
 Task<Reply<Done>> Lock::reduce(LockValue& value, const Snapshot& snapshot, const Round& round) {
+  // Whoever may append to the tag can have written the value, and each waiter's work grows with the line.
+  if (value.line.size() > Line::kMostPlaces) value.line.resize(Line::kMostPlaces);
   const auto acquires = [](const Waiter* waiter) { return std::holds_alternative<Acquire>(waiter->request); };
   if (std::ranges::any_of(round, acquires)) {
     // A replica may be ahead of this engine, which must know the terms of the last grant.

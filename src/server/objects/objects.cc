@@ -151,15 +151,15 @@ void Objects::with_queue(const std::string& token, const std::string& name,
 Objects::Pending Objects::use_queue(Caller caller, const std::string& name, const QueueRequest& request) {
   const auto* settle = std::get_if<Settle>(&request);
   caller.done = [this, token = caller.token, name,
-                 item = settle == nullptr ? std::nullopt : std::optional(settle->receipt.seq),
+                 receipt = settle == nullptr ? std::nullopt : std::optional(settle->receipt),
                  deadline = timers_.now() + caller.timeout,
                  done = std::move(caller.done)](const Reply<Answer>& reply) {
     if (reply) note_use_of_queue(token, name);
     if (!reply || reply->status != kJobIsGone) return done(reply);
     start_job({token, deadline - timers_.now(), done}, [&](World& world, CallPtr call) {
-      return item ? confirm_done(world, name, *item, std::move(call))
-                  : confirm_all_done(world, name, decode<Unacknowledged>(reply->body).value(),
-                                     std::move(call));
+      return receipt ? confirm_done(world, name, *receipt, std::move(call))
+                     : confirm_all_done(world, name, decode<Unacknowledged>(reply->body).value(),
+                                        std::move(call));
     });
   };
   const CallPtr call = call_of(caller);

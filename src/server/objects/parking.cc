@@ -51,7 +51,9 @@ Task<Reply<std::vector<OpenJob>>> read_list(const World& world, const std::strin
   if (!page && !failed_with(page, ErrorCode::kTrimmed)) co_return page.error();
   const std::optional<client::Record> list = page ? page->first() : std::nullopt;
   if (!list || !lists_parked_jobs(*list)) co_return std::vector<OpenJob>();
-  co_return decode<ParkedJobs>(list->data.substr(kParkedKind.size())).value_or(ParkedJobs()).jobs;
+  ParkedJobs parked = decode<ParkedJobs>(list->data.substr(kParkedKind.size())).value_or(ParkedJobs());
+  if (parked.jobs.size() > kMaxOpenJobs / 2) parked.jobs.clear();  // No engine has written it.
+  co_return std::move(parked.jobs);
 }
 
 // Whoever may append to the items can have written the list, and the value must stay sound.
@@ -72,6 +74,10 @@ Task<Reply<Done>> unpark(const World& world, const std::string& items, LaneValue
 }
 
 }  // namespace
+
+bool may_reach_past(const OpenJob& entry, uint64_t seq) {
+  return entry.phase == kParked && may_have(entry, seq + 1);
+}
 
 bool lists_parked_jobs(const client::Record& item) {
   return item.id.starts_with(kParkedKind) && item.data.starts_with(kParkedKind);

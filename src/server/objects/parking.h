@@ -16,6 +16,8 @@ Task<Reply<Done>> unpark_job(const World& world, const std::string& items, Lane&
 // For a copy of a value that isn't written back.
 Task<Reply<Done>> unpark_all_jobs(const World& world, const std::string& items, LaneValue& value);
 
+// Whether it is an entry whose list may have a job after that number.
+bool may_reach_past(const OpenJob& entry, uint64_t seq);
 // Whether a record among the items is such a list, and so no job.
 bool lists_parked_jobs(const client::Record& item);
 

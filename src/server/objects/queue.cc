@@ -2,9 +2,11 @@
 
 #include <charconv>
 
+#include "common/base/check.h"
 #include "common/base/joined.h"
 #include "common/base/json_view.h"
 #include "common/wire/record.h"
+#include "server/objects/lease_marks.h"
 #include "server/objects/parking.h"
 
 namespace metalog::objects {
@@ -20,6 +22,8 @@ void end_delivery(OpenJob& job, uint64_t due_ms) {
   job.phase = job.is_last_delivery ? kDying : kWaiting;
   job.ms = job.is_last_delivery ? 0 : due_ms;
 }
+
+void give_back(OpenJob& job) { job = {job.seq, kWaiting, job.deliveries, job.attempts - 1}; }
 
 LeaseId lease_of(const OpenJob& job) { return {job.seq, job.deliveries, job.renewals}; }
 
@@ -69,7 +73,7 @@ Reply<Answer> Queue::settle_job(QueueLanes& value, const Settle& settle) const {
       if (is_leased) end_delivery(*job, ms == 0 ? 0 : world_.timers.unix_ms() + ms);
       break;
     case Settle::Action::kGiveBack:
-      if (is_leased) *job = {job->seq, kWaiting, job->deliveries, job->attempts - 1};
+      if (is_leased) give_back(*job);
       break;
     case Settle::Action::kExtend:
       if (!is_leased) return conflict("the lease has ended, and the job may have gone to another consumer");
@@ -84,7 +88,8 @@ std::optional<Receipt> Receipt::parse(Bytes text) {
   Receipt receipt;
   const char* dash = std::from_chars(text.begin(), text.end(), receipt.seq).ptr;
   if (dash != text.end()) std::from_chars(dash + 1, text.end(), receipt.delivery);
-  return receipt.text() == text && receipt.delivery > 0 ? std::optional(receipt) : std::nullopt;
+  return receipt.text() == text && receipt.seq > 0 && receipt.delivery > 0 ? std::optional(receipt)
+                                                                           : std::nullopt;
 }
 
 std::string Receipt::text() const { return joined(seq, "-", delivery); }
@@ -127,6 +132,7 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
   // First, since only a job that the log has as dying can't be acknowledged or extended any more.
   for (const uint64_t seq : buried_) value.drop(seq);
   if (has_unburied_ && !burying_.is_running() && now() >= next_burial_) burying_ = bury(value);
+  reclaim_leases(value, snapshot, round);
   size_t wanted = 0;
   for (Waiter* waiter : round) {
     if (waiter->call->has_ended()) continue;
@@ -156,6 +162,35 @@ Task<Reply<Done>> Queue::reduce(QueueLanes& value, const Snapshot& snapshot, con
   read_upto_ = ready->read_upto == UINT64_MAX ? 0 : ready->read_upto;
   deliver(value, take_value(ready), round);
   co_return Done();
+}
+
+// A client takes only its latest attempt's answer, and it has a new `upto` only if it still waited then. So
+// the jobs of an attempt with a lower one have reached nobody. With the same one this attempt may be the
+// stray.
+void Queue::reclaim_leases(QueueLanes& value, const Snapshot& snapshot, const Round& round) {
+  std::multimap<uint64_t, Waiter*> takers;  // By the marks of their attempts.
+  std::map<uint64_t, Waiter*> repeaters;    // By those of their first attempts, which had no `upto`.
+  for (Waiter* waiter : round) {
+    const Call& call = *waiter->call;
+    if (!std::holds_alternative<Take>(waiter->request) || call.has_ended() || !waiter->is_dated()) continue;
+    takers.emplace(lease_mark_of(call), waiter);
+    if (call.date.upto > 0U) repeaters.emplace(lease_mark_of(call, 0), waiter);
+  }
+  if (takers.empty()) return;
+  for (Lane& lane : value.lanes) {
+    for (OpenJob& job : lane.jobs.open) {
+      if (job.phase != kLeased) continue;
+      const uint64_t mark = lease_mark_of(job);
+      const auto next = takers.lower_bound(mark);
+      if (next != takers.end() && next->first == mark) {
+        next->second->goes_on_elsewhere = true;
+        next->second->call->fail(dispatcher::needs_new_date(std::max(snapshot.tail, snapshot.seq)));
+      } else if (repeaters.contains(mark) || (next != takers.end() && next->second->call->date.upto > 0U &&
+                                              next->first - mark <= kMostMarkDistance)) {
+        give_back(job);
+      }
+    }
+  }
 }
 
 Task<Reply<Done>> Queue::unpark_acknowledged(QueueLanes& value, std::span<const Receipt> receipts) {
@@ -236,6 +271,8 @@ Task<Reply<Items::Found>> Queue::find_ready(QueueLanes& value, size_t wanted) {
   const Reply<bool> has_split = co_await split_a_full_lane(value);
   if (!has_split) co_return has_split.error();
   ready.has_more |= *has_split;
+  // An erasure may have come since the items were read, and have closed their jobs.
+  std::erase_if(ready.items, [&](const auto& item) { return value.find(item.first) == nullptr; });
   co_return ready;
 }
 
@@ -243,12 +280,14 @@ Task<Reply<bool>> Queue::split_a_full_lane(QueueLanes& value) {
   for (size_t index = 1; index < value.lanes.size(); ++index) {
     if (value.lanes[index].room() > 0) continue;
     std::vector<OpenJob>& open = value.lanes[index].jobs.open;
-    const Reply<std::optional<client::Record>> found =
-        co_await read_item(world_, items_.tag(), open.back().seq);
+    const uint64_t last = open.back().seq;
+    const Reply<std::optional<client::Record>> found = co_await read_item(world_, items_.tag(), last);
     if (!found) co_return found.error();
     const std::optional<client::Record>& newest = *found;
-    if (!newest) open.clear();  // They are erased, and would keep their places until they were due.
-    if (!newest || value.split(index, delay_ms_of(*newest))) co_return true;
+    if (newest && value.split(index, delay_ms_of(*newest))) co_return true;
+    // They are erased, and would keep their places until they were due. A list may have later jobs too.
+    const auto is_erased = [&](const OpenJob& job) { return !may_reach_past(job, last); };
+    if (!newest && std::erase_if(open, is_erased) > 0) co_return true;
   }
   co_return false;
 }
@@ -291,7 +330,9 @@ void Queue::deliver(QueueLanes& value, Items::Found ready, const Round& round) {
     std::string body = R"({"jobs":[)";
     for (size_t count = 0; count < take->most && !ready.items.empty(); ++count) {
       const client::Record item = ready.items.extract(ready.items.begin()).mapped();
-      OpenJob& job = *value.find(item.seq);
+      OpenJob* const open = value.find(item.seq);
+      CHECK(open != nullptr);
+      OpenJob& job = *open;
       const uint32_t delivery = job.deliveries + 1;
       const uint32_t attempt = job.attempts + 1;
       job = {item.seq,
@@ -301,6 +342,7 @@ void Queue::deliver(QueueLanes& value, Items::Found ready, const Round& round) {
              attempt >= take->attempts,
              0,
              static_cast<uint64_t>(take->lease.count())};
+      if (waiter->is_dated()) set_lease_mark(job, lease_mark_of(*waiter->call));
       append_all(body, {count == 0 ? "" : ",", R"({"receipt":")", Receipt{item.seq, delivery}.text(),
                         R"(","attempt":)", attempt, ","});
       append_job(body, item);

@@ -80,6 +80,7 @@ class Queue final : public Ledger<QueueLanes, QueueRequest> {
   Reply<Answer> settle_job(QueueLanes& value, const Settle& settle) const;
   Task<Done> bury(QueueLanes value);
   void end_expired_leases(LaneValue& value);
+  static void reclaim_leases(QueueLanes& value, const Snapshot& snapshot, const Round& round);
   // An earlier delivery's consumer may have done a parked job after all.
   Task<Reply<Done>> unpark_acknowledged(QueueLanes& value, std::span<const Receipt> receipts);
   Task<Reply<Done>> arrange_parked_jobs(QueueLanes& value, bool has_takers);

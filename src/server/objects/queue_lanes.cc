@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kLeastSplitMs = 1024;
 constexpr size_t kMostLanes = 25;
 
+uint64_t due_ms_of(const OpenJob& job) { return job.phase == OpenJob::Phase::kLeased ? 0 : job.ms; }
+
 bool is_sound(const QueueLanes& value) {
   uint64_t least_ms = 0;
   for (const auto& [delays, jobs] : value.lanes) {
@@ -42,7 +44,9 @@ uint64_t QueueLanes::first_needed() const {
 bool QueueLanes::split(size_t index, uint64_t newest_delay_ms) {
   auto& [delays, jobs] = lanes.at(index);
   // If most jobs outlast the newest, those like it would have only the few other places.
-  const auto outlasts = [due_ms = jobs.open.back().ms](const OpenJob& job) { return job.ms > due_ms; };
+  const auto outlasts = [due_ms = due_ms_of(jobs.open.back())](const OpenJob& job) {
+    return due_ms_of(job) > due_ms;
+  };
   const bool is_short = 2 * std::ranges::count_if(jobs.open, outlasts) > std::ssize(jobs.open);
   uint64_t at_ms = std::bit_floor(std::min(newest_delay_ms, uint64_t{kMaxDelaySeconds} * 1000));
   if (is_short && 2 * at_ms < delays.below_ms) at_ms = std::max(2 * at_ms, kLeastSplitMs);

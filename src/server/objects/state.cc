@@ -32,6 +32,21 @@ Operation operation_in(Bytes object) {
   return {id.text(), std::string(op.spelling()), std::string(answer.spelling())};
 }
 
+// Whether the key changes within the time that a live transaction needs for its commit. That takes two
+// appends if its keys are in several shards, and a fence would overtake it. So on a slow log the courtesy
+// alone would have every writer abort every transaction. A release of nothing takes as long as an append, and
+// makes no record.
+Task<Reply<bool>> await_commit(Cell& cell, const Snapshot& offered) {
+  constexpr Duration kLongestWait = 15s;
+  const Reply<bool> changed = co_await cell.await_change(offered.last, kCourtesy);
+  if (!changed || *changed) co_return changed;
+  const World& world = cell.world();
+  const Time began = world.timers.now();
+  const Reply<std::string> released = co_await world.give_up(cell.tag(), 1, offered.tail);
+  const Duration wait = released ? std::min(3 * (world.timers.now() - began), kLongestWait) : 0s;
+  co_return co_await cell.await_change(offered.last, std::chrono::ceil<Milliseconds>(wait));
+}
+
 }  // namespace
 
 std::optional<KeyTurn> KeyTurn::parse(Bytes text) {
@@ -134,7 +149,7 @@ Task<Reply<KeyState>> settle(Cell& cell, bool asks_priority) {
     if (!snapshot) co_return snapshot.error();
     Reply<KeyState> key = state_in(cell, *snapshot);
     if (!key || !key->open_offer) co_return key;
-    const Reply<bool> changed = co_await cell.await_change(key->last, kCourtesy);
+    const Reply<bool> changed = co_await await_commit(cell, *snapshot);
     if (!changed) co_return changed.error();
     if (*changed) continue;
     // If the commit gets in ahead of the fence, its mark breaks the condition of the write below.

@@ -99,7 +99,10 @@ Task<Reply<Done>> rule_out_other_marks(Cells& cells, KeyStates& keys, size_t hom
 }
 
 // Makes the offers, and then commits at the home. `offers` gets the number of each one that has landed.
-Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& commit, Call& call,
+//
+// It goes on if the call times out meanwhile. That may be only an attempt's timeout, and on a slow log the
+// next attempt would find the keys changed by these offers, and begin a turn that fares no better.
+Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& commit, bool& may_have_landed,
                                 std::map<size_t, uint64_t>& offers) {
   const size_t home = home_among(commit.keys);
   if (keys.size() > 1) {
@@ -128,15 +131,13 @@ Task<Reply<uint64_t>> write_all(Cells& cells, KeyStates keys, const Commit& comm
     const Reply<Done> fenced = co_await cells[home].fence(keys[home].last);
     co_return fenced ? conflict("the cluster's version has changed") : fenced.error();
   }
-  if (call.has_ended()) co_return conflict("its caller has been told that it wasn't applied");
   std::vector<Companion> records = records_of(commit.operations);
   if (!mark.also.empty()) records.push_back(std::move(mark));
-  call.in_doubt = true;
   const State state{commit.version, commit.states[home]};
   const WriteOptions dated{.since = commit.turn.since};
   const Reply<uint64_t> written =
       co_await cells[home].write(keys[home].last, value_of(state), std::move(records), dated);
-  if (!written) call.in_doubt = leaves_doubt(written.error());
+  may_have_landed = written || leaves_doubt(written.error());
   co_return written;
 }
 
@@ -216,7 +217,10 @@ Task<Done> commit_transaction(World& world, Commit commit, CallPtr call) {
   if (call->has_ended()) co_return Done();
 
   std::map<size_t, uint64_t> offers;
-  const Reply<uint64_t> written = co_await write_all(cells, *keys, commit, *call, offers);
+  bool may_have_landed = false;
+  call->in_doubt = true;
+  const Reply<uint64_t> written = co_await write_all(cells, *keys, commit, may_have_landed, offers);
+  call->in_doubt = may_have_landed;
   if (written) {
     call->answer(Answer{200, "{}"});
   } else {

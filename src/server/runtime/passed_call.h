@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "common/wire/address.h"
 #include "common/wire/call.h"
 
 namespace metalog {
@@ -24,6 +25,7 @@ struct PassedCall {
   Bytes token;
   Time arrived_after{};
   Asker asker;
+  Address client{};  // Each connection to that boot has its own.
 };
 
 // Runs on a loop's thread. It returns a function that says that nobody waits for the answer any more.
