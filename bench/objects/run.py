@@ -46,6 +46,11 @@ def one_key(client: Any, name: str) -> Generator[Any, Any, Any]:
     return "", (yield metalog.State(client, name, add, initial=0).apply("k", 1))
 
 
+def one_release(client: Any, name: str) -> Generator[Any, Any, Any]:
+    """As `one_key`, but all processes run each other's operations."""
+    return "", (yield metalog.State(client, name, add, initial=0, reducer_id="1").apply("k", 1))
+
+
 def many_keys(client: Any, name: str) -> Generator[Any, Any, Any]:
     key = str(random.randrange(100_000))
     return key, (yield metalog.State(client, name, add, initial=0).apply(key, 1))
@@ -149,6 +154,8 @@ RUNS: list[tuple[Step, int, int]] = [
     (one_key, 1, 1),
     (one_key, 64, 1),
     (one_key, 64, 3),
+    (one_release, 64, 1),
+    (one_release, 64, 3),
     (many_keys, 64, 1),
     (many_keys, 192, 3),
     (consume, 1, 1),

@@ -45,7 +45,7 @@ const systems = {
   typescript() {
     const client = new Client({ endpoints: address, timeoutMs: 60_000 });
     const add = ({ total }, amount) => [{ total: total + amount, pad }, total + amount];
-    const counters = new State(client, "counter/", add, { initial: { total: 0 } });
+    const counters = new State(client, "counter/", add, { initial: { total: 0 }, reducerId: "1" });
     return {
       key: async (number) =>
         checkTotal(number, await counters.apply(`${nameOf(number)}`, 1, { id: `${number}` })),

@@ -27,7 +27,7 @@ def add(state: Any, amount: int) -> tuple[Any, int]:
 
 async def main() -> None:
     client = metalog.AsyncClient(ADDRESS, timeout=60)
-    counters = metalog.State(client, "counter/", add, initial={"total": 0})
+    counters = metalog.State(client, "counter/", add, initial={"total": 0}, reducer_id="1")
 
     async def key(name: int, number: int) -> None:
         check_new((name, await counters.apply(str(name), 1, id=str(number))))

@@ -10,6 +10,14 @@ const client = new Client({ timeoutMs: PATIENCE_MS, silenceLimitMs: PATIENCE_MS 
 const add = (total, amount) => [total + amount, total + amount];
 const range = (count) => [...Array(count).keys()];
 
+test("no reducer runs the operations that are meant for another", async () => {
+  const states = [(total) => [total, "ignored"], add].map(
+    (it) => new State(client, "node/deploy/", it, { initial: 0 }),
+  );
+  await Promise.all(range(100).map((n) => states[n % 2].apply("k", 1)));
+  assert.equal(await states[1].get("k"), 50);
+});
+
 test("a reducer that fails halfway harms no other caller, and repeats get their answers", async () => {
   const reducer = (items, n) => {
     items.push(n);
@@ -36,7 +44,9 @@ test("an operation that hangs others' reducers is left to its own caller", async
     while (amount === 100) hasHung = true;
     return add(total, amount);
   };
-  const [old, newer] = [oldReducer, add].map((it) => new State(client, "node/hanging/", it, { initial: 0 }));
+  const [old, newer] = [oldReducer, add].map(
+    (it) => new State(client, "node/hanging/", it, { initial: 0, reducerId: "one" }),
+  );
   let rounds = 0;
   for (; !hasHung; rounds++) await Promise.all([old.apply("k", 1), old.apply("k", 1), newer.apply("k", 100)]);
   assert.equal(await old.get("k"), 102 * rounds);

@@ -120,12 +120,50 @@ class Keys(ObjectCase):
 
         async def main():
             async with metalog.AsyncClient(self.engines[0]["address"], timeout=PATIENCE_S) as client:
-                old, new = (State(client, self.prefix, it, initial=0) for it in (old_reducer, add))
+                old, new = (
+                    State(client, self.prefix, it, initial=0, reducer_id="one") for it in (old_reducer, add)
+                )
                 rounds = 0
                 while not hangs:
                     await asyncio.gather(old.apply("k", 1), old.apply("k", 1), new.apply("k", 100))
                     rounds += 1
                 self.assertEqual(await old.get("k"), 102 * rounds)
+
+        asyncio.run(main())
+
+    def test_no_reducer_runs_the_operations_that_are_meant_for_another(self):
+        async def main():
+            async with metalog.AsyncClient(self.engines[0]["address"], timeout=PATIENCE_S) as client:
+                old = State(client, self.prefix, lambda total, _: (total, "ignored"), initial=0)
+                new = State(client, self.prefix, add, initial=0)
+                await asyncio.gather(*(it.apply("k", 1) for _ in range(50) for it in (old, new)))
+                self.assertEqual(await new.get("k"), 50)
+
+        asyncio.run(main())
+
+    def test_calls_that_name_no_reducer_are_combined_only_within_their_connection(self):
+        async def main():
+            async with contextlib.AsyncExitStack() as stack:
+                address, key = self.engines[0]["address"], {"key": self.prefix + "k"}
+                clients = [metalog.AsyncClient(address, timeout=PATIENCE_S) for _ in range(2)]
+                for client in clients:
+                    await stack.enter_async_context(client)
+
+                async def apply(side, id):
+                    ask = request.api("POST", "/v1/state/apply", key, str(side), id=id)
+                    if "turn" not in (given := await clients[side].call(ask)):
+                        return []
+                    done = [it | {"answer": None} for it in given["operations"]]
+                    body = json.dumps({"states": [0], "operations": done})
+                    commit = request.api("POST", "/v1/state/commit", key | {"turn": given["turn"]}, body)
+                    with contextlib.suppress(metalog.Conflict):
+                        await clients[side].call(commit)
+                    return [it["op"] for it in done]
+
+                turns = []
+                while not any(len(it) > 1 for it in turns):
+                    turns += await asyncio.gather(*(apply(n % 2, f"{len(turns)}/{n}") for n in range(40)))
+                self.assertEqual([it for it in turns if len(set(it)) > 1], [])
 
         asyncio.run(main())
 

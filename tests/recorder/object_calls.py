@@ -6,9 +6,11 @@ answer.
 """
 
 import collections
+import contextlib
 import itertools
 import os
 import re
+import struct
 import sys
 import threading
 import time
@@ -22,7 +24,7 @@ QUEUES, LOCKS, ATTEMPTS = ["xo/queue/0", "xo/queue/1", "xo/queue/backlog"], ["xo
 BUSY = ("unavailable", "overloaded", "disk_full")
 
 
-def state_for(sdk, write):
+def state_for(sdk, write, release=None):
     import metalog
 
     def step(keys, states, id):
@@ -31,12 +33,14 @@ def state_for(sdk, write):
         return [[s[0] + 1, name, "." * (2000 if name < "2" else 0)] for s in states], name
 
     def reducer(state, op):
+        if op.get("release") != release:
+            write(op="key.stranger", id=op["id"], release=release, t1=now())
         if op.get("fails") and state[0] % 2:
             raise ZeroDivisionError(op["id"])
         (state,), name = step([op["key"]], [state], op["id"])
         return state, name
 
-    return metalog.State(sdk, PREFIX, reducer, initial=INITIAL), step
+    return metalog.State(sdk, PREFIX, reducer, initial=INITIAL, reducer_id=release), step
 
 
 class User:
@@ -45,7 +49,8 @@ class User:
 
         self.m, self.me, self.rng, self.sent, self.puts = metalog, caller, caller.rng, [], []
         self.taken = []
-        self.state, self.transition = state_for(caller.sdk, caller.write)
+        self.release = self.rng.choice(["old", "new", "new"])  # As during a deploy.
+        self.state, self.transition = state_for(caller.sdk, caller.write, self.release)
 
     def id(self):
         self.me.count += 1
@@ -64,7 +69,8 @@ class User:
                     return self.state.transact(
                         keys, lambda states: self.transition(keys, states, id), id=id, after=after
                     )
-                return self.state.apply(keys[0], dict(id=id, key=keys[0], fails=fails), id=id, after=after)
+                op = dict(id=id, key=keys[0], fails=fails, release=self.release)
+                return self.state.apply(keys[0], op, id=id, after=after)
             except ZeroDivisionError as e:
                 raise self.m.MetalogError("reducer" if e.args == (id,) else "another's exception", "") from e
 
@@ -259,6 +265,23 @@ class User:
             self.me.record("position.follow", action, pages=pages, times=times, timeout=self.me.timeout)
         time.sleep(0.1)
 
+    def forge(self):
+        """Writes a queue's value that points at what isn't there, and uses it. That is not judged."""
+        rng, sdk = self.rng, self.me.sdk
+        queue = self.m.Queue(sdk, "xo/forged", lease=1, attempts=1)
+
+        def lane(first):
+            count, phase = rng.choice([0, 3, 1024]), rng.choice([0, 0, 1, 2, 3])
+            jobs = (struct.pack("<QBIIBIQ", first + n, phase, 0, 0, 0, 0, 0) for n in range(count))
+            return struct.pack("<QQI", first + count, count, count) + b"".join(jobs)
+
+        with contextlib.suppress(self.m.MetalogError):
+            first = queue.put(0).seq
+            time.sleep(rng.choice([0.2, 2]))
+            sdk.append(queue.name, b"\x01" + lane(first) + lane(first), id=f"$queue/{self.id()}/0")
+            queue.ack_many(queue.take(rng.choice([1, 100])))
+        time.sleep(1)
+
     def work(self, step):
         while not self.me.shared.stop.value:
             step(self)
@@ -271,7 +294,11 @@ def run(c, seed, shared):
     steps, failed = (
         [User.use_backlog] * 3
         if c.shape["backlog"]
-        else [User.follow] + [User.use_keys] * 6 + [User.use_queues] * 4 + [User.use_locks] * 4,
+        else [User.follow]
+        + [User.use_keys] * 6
+        + [User.use_queues] * 4
+        + [User.use_locks] * 4
+        + [User.forge],
         threading.Event(),
     )
     threading.excepthook = lambda problem: (threading.__excepthook__(problem), failed.set())
@@ -349,6 +376,8 @@ def check(c):
                 "an unexpected error",
                 e,
             )
+    for e in c.ops["key.stranger"]:
+        need(False, "O3", "a reducer ran an operation that was meant for another release", e)
     check_keys(c, need)
     check_queues(c, need)
     check_locks(c, need)

@@ -17,7 +17,7 @@ async function ship(context, plan) {
   return context.waitFor("go");
 }
 
-const client = new Client(undefined, { timeoutMs: 60_000 });
+const client = new Client({ timeoutMs: 60_000 });
 const handler = workflow.lambdaHandler(client, { "js/": ship });
 let calls = 0;
 const server = createServer(async (request, response) => {

@@ -236,5 +236,5 @@ class Managing(unittest.TestCase):
 
     def test_typescript(self):
         variables = os.environ | {"METALOG_ENDPOINT": self.cluster.names["engine0"]}
-        program = Path(__file__).with_name("node_managing.js")
-        subprocess.run(["node", program], env=variables, check=True, timeout=240)
+        for name in "node_managing.js", "node_options.js":
+            subprocess.run(["node", Path(__file__).with_name(name)], env=variables, check=True, timeout=240)

@@ -2,6 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { unavailable } from "./engine.js";
 import { inDoubt, MetalogError } from "./errors.js";
+import { CALL, callOptionsOf, checkOptions, checkedOptions, type Known } from "./options.js";
 import { followedPages, recordsOf, snapshotPages } from "./paging.js";
 import { pagesFromPosition, positionOf } from "./position.js";
 import * as request from "./request.js";
@@ -33,6 +34,38 @@ import { firstRecordOf, tailOf } from "./wire.js";
 
 const PURGE_PAUSE_MS = 200;
 
+const CLIENT: Known<ClientOptions> = {
+  endpoints: true,
+  token: true,
+  caFile: true,
+  timeoutMs: true,
+  silenceLimitMs: true,
+  retry: true,
+  maxPending: true,
+  maxPendingBytes: true,
+};
+const ENTRY: Known<Entry> = { data: true, id: true, also: true };
+const BATCH: Known<BatchOptions> = { ...CALL, ifLast: true, hold: true, release: true, since: true };
+const APPEND: Known<AppendOptions> = { ...BATCH, id: true, also: true };
+const LATEST: Known<LatestOptions> = { ...CALL, upto: true };
+const BY_ID = { ...CALL, after: true, waitMs: true };
+const SCAN = { ...CALL, after: true, prefix: true, share: true, batches: true } as const;
+const READ: Known<ReadOptions> = { ...SCAN, upto: true, limit: true, backward: true, waitMs: true };
+const RECORDS: Known<RecordsOptions> = { ...SCAN, upto: true, limit: true, backward: true, pageSize: true };
+const FOLLOW: Known<FollowOptions> = { ...SCAN, pageSize: true, position: true };
+const TRIM: Known<TrimOptions> = { ...CALL, forget: true, wait: true };
+const RELEASE: Known<ReleaseOptions> = { ...CALL, before: true, upto: true };
+const ERASE: Known<EraseOptions> = { ...CALL, upto: true, wait: true };
+const FUNCTION_KEYS = { ...CALL, voucher: true };
+const API: Known<ApiOptions> = {
+  ...CALL,
+  parameters: true,
+  body: true,
+  id: true,
+  waitMs: true,
+  onLostAttempt: true,
+};
+
 /** For a failed request of a call whose earlier one has taken effect. */
 function failInDoubt(error: unknown): never {
   throw inDoubt(error);
@@ -58,28 +91,33 @@ export class Client {
   readonly #session: Session;
 
   constructor(options: ClientOptions = {}) {
+    checkOptions(options, CLIENT);
     this.#session = new Session(settingsOf(options));
     optionsOf.set(this, { ...options });
   }
 
   /** Appends once for each (tag, id). */
   append(tag: string, data: Data, options: AppendOptions = {}): Promise<Appended> {
-    return this.#append(() => request.append(tag, data, options), options);
+    return this.#append(() => request.append(tag, data, options), options, APPEND);
   }
 
   /** Appends all the entries or none, numbered in a row. */
   appendBatch(tag: string, entries: readonly Entry[], options: BatchOptions = {}): Promise<Appended> {
-    return this.#append(() => request.appendBatch(tag, entries, options), options);
+    const make = (): request.Request<Appended> => {
+      for (const entry of entries) checkOptions(entry, ENTRY);
+      return request.appendBatch(tag, entries, options);
+    };
+    return this.#append(make, options, BATCH);
   }
 
   /** One page of (after, upto]. */
   read(tag?: string, options: ReadOptions = {}): Promise<Page> {
-    return this.#call(() => request.page(tag, options), options);
+    return this.#call(() => request.page(tag, options), options, READ);
   }
 
   latest(tag?: string, options: LatestOptions = {}): Promise<LogRecord | undefined> {
     const range = { upto: options.upto, limit: 1, backward: true };
-    return this.#call(() => request.read(firstRecordOf, tag, range), options);
+    return this.#call(() => request.read(firstRecordOf, tag, range), options, LATEST);
   }
 
   /** The record with this home tag and request ID. If there is none past `after`, it waits up to `waitMs`. */
@@ -90,24 +128,28 @@ export class Client {
   ): Promise<LogRecord | undefined> {
     const range = { after: options.after, limit: 1, waitMs: options.waitMs };
     // Plain JavaScript may pass no ID or no tag, which would mean any.
-    return this.#call(() => request.read(firstRecordOf, tag ?? "", range, id ?? ""), options);
+    return this.#call(() => request.read(firstRecordOf, tag ?? "", range, id ?? ""), options, BY_ID);
   }
 
   bySeq(seq: Seq, options: CallOptions = {}): Promise<LogRecord | undefined> {
-    return this.#call(() => {
-      const upto = BigInt(request.checkedWhole("seq", seq));
-      return request.read(firstRecordOf, undefined, { after: upto > 0 ? upto - 1n : 0, upto, limit: 1 });
-    }, options);
+    return this.#call(
+      () => {
+        const upto = BigInt(request.checkedWhole("seq", seq));
+        return request.read(firstRecordOf, undefined, { after: upto > 0 ? upto - 1n : 0, upto, limit: 1 });
+      },
+      options,
+      CALL,
+    );
   }
 
   /** The last sequence number. */
   tail(options: CallOptions = {}): Promise<bigint> {
-    return this.#call(() => request.read(tailOf, undefined, { limit: 0 }), options);
+    return this.#call(() => request.read(tailOf, undefined, { limit: 0 }), options, CALL);
   }
 
   /** The trim point by which an append that began now would be dated. */
   date(options: CallOptions = {}): Promise<bigint> {
-    return this.#call(() => request.ASK_DATE, options);
+    return this.#call(() => request.ASK_DATE, options, CALL);
   }
 
   /** The tail of the last backup that the log was restored from, or 0. It is known once a call has read the log. */
@@ -121,7 +163,8 @@ export class Client {
   }
 
   /** Deletes the records below `before`. */
-  async trim(before: Seq, { ...options }: TrimOptions = {}): Promise<void> {
+  async trim(before: Seq, given: TrimOptions = {}): Promise<void> {
+    const options = { ...checkedOptions(given, TRIM) };
     const trim = request.trim(before, options.forget ?? false);
     const { upto, rest } = await this.#readTail(options);
     if (before > upto + 1n) {
@@ -136,13 +179,15 @@ export class Client {
   }
 
   /** Ends the tag's hold, or gives up its older records. */
-  async release(tag: string, { ...options }: ReleaseOptions = {}): Promise<void> {
+  async release(tag: string, given: ReleaseOptions = {}): Promise<void> {
+    const options = { ...checkedOptions(given, RELEASE) };
     const { upto, rest } = await this.#readTail(options, options.upto);
     return this.#call(() => request.release(tag, upto, options.before), rest);
   }
 
   /** Removes the data of the records with this home tag, for good. It needs the admin right. */
-  async erase(tag: string, { ...options }: EraseOptions = {}): Promise<void> {
+  async erase(tag: string, given: EraseOptions = {}): Promise<void> {
+    const options = { ...checkedOptions(given, ERASE) };
     const { upto, rest } = await this.#readTail(options, options.upto);
     const erasure = request.erase(tag, upto);
     let purged = await this.#call(() => erasure, rest);
@@ -160,7 +205,7 @@ export class Client {
   async *held(prefix = "", options: CallOptions = {}): AsyncGenerator<HeldTag> {
     let cursor = "";
     do {
-      const page = await this.#call(() => request.held(prefix, cursor), options);
+      const page = await this.#call(() => request.held(prefix, cursor), options, CALL);
       yield* page.tags;
       cursor = page.cursor;
     } while (cursor !== "");
@@ -171,7 +216,7 @@ export class Client {
    * there are none unless the cluster has a function with just that prefix.
    */
   functionKeys(prefix: string, options: CallOptions & { voucher?: string } = {}): Promise<Buffer[]> {
-    return this.#call(() => request.functionKeys(prefix, options.voucher), options);
+    return this.#call(() => request.functionKeys(prefix, options.voucher), options, FUNCTION_KEYS);
   }
 
   /**
@@ -179,11 +224,12 @@ export class Client {
    * date, and an `id` if it has none, so that neither a repeat nor a late attempt does harm.
    */
   api(method: string, path: string, options: ApiOptions = {}): Promise<unknown> {
-    return this.#call(() => request.api(method, path, options), options);
+    return this.#call(() => request.api(method, path, options), options, API);
   }
 
   /** The pages of (after, upto], all from the snapshot of the first. */
-  pages(tag?: string, { ...options }: RecordsOptions = {}): AsyncGenerator<Page> {
+  pages(tag?: string, given: RecordsOptions = {}): AsyncGenerator<Page> {
+    const options = { ...checkedOptions(given, RECORDS) };
     return snapshotPages((range) => this.#readPage(tag, range), options);
   }
 
@@ -201,7 +247,8 @@ export class Client {
    * The pages of `follow`, and a quiet tag gives empty ones. Each `next` is a position to save, unless the last record
    * so far has `batchContinues`.
    */
-  followPages(tag?: string, { ...options }: FollowOptions = {}): AsyncGenerator<Page> {
+  followPages(tag?: string, given: FollowOptions = {}): AsyncGenerator<Page> {
+    const options = { ...checkedOptions(given, FOLLOW) };
     const pages = (after: Seq | undefined): AsyncGenerator<Page> =>
       followedPages((range, follows) => this.#readPage(tag, range, follows), {
         ...options,
@@ -213,8 +260,9 @@ export class Client {
   }
 
   /** How far the follower with this saved position has got, and how far it is behind. */
-  position(name: string, options: CallOptions = {}): Promise<Position> {
-    return positionOf(this, { name }, options);
+  async position(name: string, options: CallOptions = {}): Promise<Position> {
+    checkOptions(options, CALL);
+    return await positionOf(this, { name }, options);
   }
 
   /** Pending calls fail as `unavailable`. A client with none doesn't keep the process alive anyway. */
@@ -227,12 +275,17 @@ export class Client {
     return this.#call(() => Object.assign(request.page(tag, options, follows), { paged }), options);
   }
 
-  #append(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
+  #append(make: () => request.Request<Appended>, options: BatchOptions, known: object): Promise<Appended> {
     const needsTail = options.release && options.ifLast === undefined;
-    return needsTail ? this.#appendAndRelease(make, options) : this.#call(make, options);
+    return needsTail ? this.#appendAndRelease(make, options, known) : this.#call(make, options, known);
   }
 
-  async #appendAndRelease(make: () => request.Request<Appended>, options: BatchOptions): Promise<Appended> {
+  async #appendAndRelease(
+    make: () => request.Request<Appended>,
+    options: BatchOptions,
+    known: object,
+  ): Promise<Appended> {
+    checkOptions(options, known);
     const append = make();
     const { upto, rest } = await this.#readTail(options);
     request.extendRelease(append, upto);
@@ -247,12 +300,16 @@ export class Client {
     if (given !== undefined) return { upto: BigInt(request.checkedWhole("upto", given)), rest: options };
     const { clock, settings } = this.#session;
     const began = clock.read();
-    const upto = await this.tail(options);
+    const upto = await this.tail(callOptionsOf(options));
     const timeoutMs = Math.max((options.timeoutMs ?? settings.timeoutMs) - (clock.read() - began), 0);
     return { upto, rest: { ...options, timeoutMs } };
   }
 
-  #call<T>(make: () => request.Request<T>, options: CallOptions): Promise<T> {
-    return new Promise((resolve, reject) => this.#session.submit(make(), options, resolve, reject));
+  /** `known` is for options that come straight from the user. */
+  #call<T>(make: () => request.Request<T>, options: CallOptions, known?: object): Promise<T> {
+    return new Promise((resolve, reject) => {
+      if (known) checkOptions(options, known);
+      this.#session.submit(make(), options, resolve, reject);
+    });
   }
 }

@@ -239,10 +239,13 @@ export class Engine {
       Math.min(operation.request.waitMs, Math.max(operation.waitUntil - this.owner.clock.real, 0));
     left -= waitMs;
     // A little short of the deadline, so that the engine's own account of a failure arrives in time. If
-    // there are other engines it is shorter still, in case this one is cut off from the cluster.
+    // there are other engines it is shorter still, in case this one is cut off from the cluster. But the log may
+    // only be slow, so after three failures an attempt gets as long as the call has been trying.
     left -= Math.min(left / 10, 50);
-    if (retry && endpoints.length > 1)
-      left = Math.min(left, silenceLimitMs * (1 << Math.min(operation.failures, 2)));
+    if (retry && endpoints.length > 1) {
+      const triedMs = operation.failures > 2 ? this.owner.clock.real - operation.waitUntil : 0;
+      left = Math.min(left, Math.max(silenceLimitMs * (1 << Math.min(operation.failures, 2)), triedMs));
+    }
     const { request } = operation;
     const attempt = isDated(request) ? dated(request, this.owner.dateOf(operation)) : request;
     connection.send(attempt, number, left, attempt === ASK_DATE ? 0 : waitMs);

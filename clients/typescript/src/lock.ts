@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Client } from "./client.js";
 import { spellingOf } from "./naming.js";
+import { CALL, checkOptions } from "./options.js";
 import { unlessOutage } from "./paging.js";
 import { checkedMs, drawId } from "./request.js";
 import type { ApiOptions, CallOptions, Seq } from "./values.js";
@@ -25,14 +26,16 @@ export class Lock {
   constructor(
     private readonly client: Client,
     name: string,
-    { leaseMs = 10_000 }: LockOptions = {},
+    options: LockOptions = {},
   ) {
+    checkOptions(options, { leaseMs: true });
     this.name = spellingOf("a lock's name", name);
-    this.#leaseMs = checkedMs("leaseMs", leaseMs);
+    this.#leaseMs = checkedMs("leaseMs", options.leaseMs ?? 10_000);
   }
 
   /** Waits for the lock, renews it while `work` runs, and releases it. */
   async hold<T>(work: (fence: bigint) => T | Promise<T>, options: CallOptions = {}): Promise<T> {
+    checkOptions(options, CALL);
     let fence;
     while (fence === undefined) fence = await this.acquire(options);
     const ended = new AbortController();
@@ -47,6 +50,7 @@ export class Lock {
 
   /** Gives the fence, or undefined if others have had the lock for `waitMs`. Waiters get it in order. */
   async acquire(options: CallOptions & { waitMs?: number } = {}): Promise<bigint | undefined> {
+    checkOptions(options, { ...CALL, waitMs: true });
     const id = drawId();
     let leftMs = options.waitMs ?? Infinity;
     do {
@@ -61,11 +65,13 @@ export class Lock {
 
   /** Begins the lease anew. It fails with `conflict` if the lock has been lost. */
   async renew(fence: Seq, options: CallOptions = {}): Promise<void> {
+    checkOptions(options, CALL);
     await this.#post("renew", { fence, lease: this.#leaseMs / 1000 }, options);
   }
 
   /** It does nothing if that holder has lost the lock. */
   async release(fence: Seq, options: CallOptions = {}): Promise<void> {
+    checkOptions(options, CALL);
     await this.#post("release", { fence }, options);
   }
 

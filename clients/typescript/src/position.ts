@@ -1,4 +1,5 @@
 // A follower's saved position.
+import { callOptionsOf } from "./options.js";
 import { unlessOutage } from "./paging.js";
 import type { ApiOptions, CallOptions, FollowOptions, Page, Position, Seq } from "./values.js";
 
@@ -21,7 +22,7 @@ export async function positionOf(
   parameters: ApiOptions["parameters"],
   options: CallOptions,
 ): Promise<Position> {
-  const answer = await client.api("GET", "/v1/positions", { ...options, parameters });
+  const answer = await client.api("GET", "/v1/positions", { ...callOptionsOf(options), parameters });
   const saved = answer as { seq: number; lag?: number; lag_ms?: number; trimmed?: boolean };
   return {
     seq: BigInt(saved.seq),
@@ -56,7 +57,7 @@ export async function* pagesFromPosition(
     if (seq <= saved || performance.now() < savedAt + (hasNews ? 0 : IDLE_SAVING_MS)) continue;
     if (page.more && performance.now() < pausedUntil) continue;
     const timeoutMs: number | undefined = hasFailed ? BRIEF_MS : options.timeoutMs;
-    const saving: ApiOptions = { ...options, timeoutMs, parameters: { ...followed, seq } };
+    const saving: ApiOptions = { signal: options.signal, timeoutMs, parameters: { ...followed, seq } };
     const isSaved = (await unlessOutage(client.api("PUT", "/v1/positions", saving))) !== undefined;
     savedAt = isSaved ? performance.now() : -Infinity;
     pausedUntil = hasFailed && !isSaved ? performance.now() + PAUSE_MS : -Infinity;

@@ -3,6 +3,7 @@ import type { Client } from "./client.js";
 import { invalid } from "./errors.js";
 import { isObject, jsonOf } from "./json.js";
 import { spellingOf } from "./naming.js";
+import { CALL, checkOptions, type Known } from "./options.js";
 import { FOLLOW_WAIT_MS, unlessOutage } from "./paging.js";
 import type { ApiOptions, Appended, CallOptions } from "./values.js";
 
@@ -46,6 +47,11 @@ export interface Job<T = unknown> extends Delivery<T> {
   extend(options?: { leaseMs?: number }): Promise<void>;
 }
 
+const QUEUE: Known<QueueOptions> = { leaseMs: true, attempts: true };
+const NEW_JOB: Known<NewJob> = { body: true, id: true, delayMs: true };
+const PUT = { ...CALL, id: true, delayMs: true };
+const TAKE = { ...CALL, max: true, waitMs: true };
+
 /** Each job is delivered at least once. */
 export class Queue<T = unknown> {
   readonly name: string;
@@ -55,8 +61,10 @@ export class Queue<T = unknown> {
   constructor(
     private readonly client: Client,
     name: string,
-    { leaseMs = 30_000, attempts = 5 }: QueueOptions = {},
+    options: QueueOptions = {},
   ) {
+    checkOptions(options, QUEUE);
+    const { leaseMs = 30_000, attempts = 5 } = options;
     this.name = spellingOf("a queue's name", name);
     this.#leaseMs = leaseMs;
     this.#attempts = attempts;
@@ -71,8 +79,9 @@ export class Queue<T = unknown> {
     body: T,
     options: CallOptions & { id?: string; delayMs?: number } = {},
   ): Promise<Pick<Appended, "duplicate">> {
-    const { delayMs = 0 } = options;
-    const call = { ...options, body: jsonOf("the job", body) };
+    checkOptions(options, PUT);
+    const { delayMs = 0, ...rest } = options;
+    const call = { ...rest, body: jsonOf("the job", body) };
     const { duplicate } = (await this.#post("put", { delay: delayMs / 1000 }, call)) as Appended;
     return { duplicate };
   }
@@ -82,19 +91,22 @@ export class Queue<T = unknown> {
     jobs: readonly NewJob<T>[],
     options: CallOptions = {},
   ): Promise<Pick<Appended, "duplicate">[]> {
+    checkOptions(options, CALL);
     const texts = jobs.map((job) => {
       if (!isObject(job) || !("body" in job)) throw invalid("each job must be an object with a `body`");
+      checkOptions(job, NEW_JOB);
       const { body, id, delayMs = 0 } = job;
       const delay = delayMs === 0 ? "" : `,"delay":${JSON.stringify(delayMs / 1000)}`;
       return `{"body":${jsonOf("the job", body)}${id === undefined ? "" : `,"id":${JSON.stringify(id)}`}${delay}}`;
     });
-    const call = { ...options, id: undefined, body: `{"jobs":[${texts.join()}]}` };
+    const call = { ...options, body: `{"jobs":[${texts.join()}]}` };
     const { duplicates } = (await this.#post("put-many", {}, call)) as { duplicates: boolean[] };
     return duplicates.map((duplicate) => ({ duplicate }));
   }
 
   /** Says that up to 100 of this queue's jobs are done. It gives those that had become dead letters. */
   async ackMany(jobs: readonly Job<T>[], options: CallOptions = {}): Promise<Job<T>[]> {
+    checkOptions(options, CALL);
     const given = [...jobs];
     if (given.some((job) => job.queue !== this.name))
       throw invalid(`a job isn't one of the queue '${this.name}'`);
@@ -105,12 +117,15 @@ export class Queue<T = unknown> {
 
   /** Leases up to `max` jobs, by default one. If there is none, it waits up to `waitMs`. */
   async take(options: CallOptions & { max?: number; waitMs?: number } = {}): Promise<Job<T>[]> {
-    const parameters = { max: options.max, lease: this.#leaseMs / 1000, attempts: this.#attempts };
-    const { jobs } = (await this.#post("take", parameters, options)) as { jobs: Delivery<T>[] };
+    checkOptions(options, TAKE);
+    const { max, ...call } = options;
+    const parameters = { max, lease: this.#leaseMs / 1000, attempts: this.#attempts };
+    const { jobs } = (await this.#post("take", parameters, call)) as { jobs: Delivery<T>[] };
     return jobs.map((delivery) => this.#jobOf(delivery));
   }
 
   async size(options: CallOptions = {}): Promise<QueueSize> {
+    checkOptions(options, CALL);
     const answer = await this.client.api("GET", "/v1/queues", {
       ...options,
       parameters: { name: this.name },
@@ -121,6 +136,7 @@ export class Queue<T = unknown> {
 
   /** Gives jobs for ever, and outlasts any outage once it has begun. */
   async *jobs(options: CallOptions = {}): AsyncGenerator<Job<T>> {
+    checkOptions(options, CALL);
     yield* await this.take(options);
     for (;;) yield* (await unlessOutage(this.take({ ...options, waitMs: FOLLOW_WAIT_MS }))) ?? [];
   }
@@ -140,8 +156,14 @@ export class Queue<T = unknown> {
       receipt,
       queue: this.name,
       ack: () => settle({ action: "ack" }),
-      retry: ({ afterMs = 0 } = {}) => settle({ action: "retry", delay: afterMs / 1000 }),
-      extend: ({ leaseMs = this.#leaseMs } = {}) => settle({ action: "extend", lease: leaseMs / 1000 }),
+      retry: async (options = {}) => {
+        checkOptions(options, { afterMs: true });
+        await settle({ action: "retry", delay: (options.afterMs ?? 0) / 1000 });
+      },
+      extend: async (options = {}) => {
+        checkOptions(options, { leaseMs: true });
+        await settle({ action: "extend", lease: (options.leaseMs ?? this.#leaseMs) / 1000 });
+      },
     };
   }
 

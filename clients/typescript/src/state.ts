@@ -8,6 +8,8 @@ import { drawnId } from "./drawn-ids.js";
 import { hasCode, inDoubt, invalid, MetalogError } from "./errors.js";
 import { jsonOf } from "./json.js";
 import { spellingOf } from "./naming.js";
+import { CALL, checkOptions, checkedOptions, type Known } from "./options.js";
+import { idInThisProcess } from "./reducer-ids.js";
 import { checkedMs, checkedWhole } from "./request.js";
 import { type Operation, type Transition, Turn } from "./turn.js";
 import type { ApiOptions, CallOptions, EraseOptions, Seq } from "./values.js";
@@ -23,6 +25,11 @@ export interface StateOptions<S> {
   version?: number;
   /** Brings a state of an earlier version to this one. */
   upgrade?: (state: unknown, version: number) => S;
+  /**
+   * Callers run each other's operations only within one process, unless they give the same name here, such as their
+   * build's hash. Change it whenever the reducer, `initial` or `upgrade` may do something else.
+   */
+  reducerId?: string;
 }
 
 export interface ChangeOptions extends CallOptions {
@@ -34,6 +41,9 @@ export interface ChangeOptions extends CallOptions {
    */
   after?: Seq;
 }
+
+const STATE: Known<StateOptions<unknown>> = { initial: true, version: true, upgrade: true, reducerId: true };
+const CHANGE: Known<ChangeOptions> = { ...CALL, id: true, after: true };
 
 interface Stored {
   key: string;
@@ -52,12 +62,13 @@ type Result = { answer: unknown } | { failure: unknown };
 
 /**
  * The keys that begin with `prefix`. `reducer(state, op)` returns the new state and the answer. It may run more
- * than once, and in any process that applies operations to the key, so it must have no side effects.
+ * than once, and for other callers of the key, so it must have no side effects.
  */
 export class State<S, Op = unknown, Answer = unknown> {
   readonly #prefix: string;
   readonly #initial: string;
   readonly #version: number;
+  readonly #reducerId: string;
 
   constructor(
     private readonly client: Client,
@@ -65,9 +76,14 @@ export class State<S, Op = unknown, Answer = unknown> {
     private readonly reducer: ((state: S, op: Op) => readonly [S, Answer]) | undefined,
     private readonly options: StateOptions<S> = { initial: null as S },
   ) {
+    checkOptions(options, STATE);
     this.#prefix = spellingOf("a State's prefix", prefix);
     this.#initial = jsonOf("the initial state", options.initial);
     this.#version = checkedWhole("version", options.version ?? 1);
+    this.#reducerId =
+      options.reducerId === undefined
+        ? idInThisProcess(reducer, options.upgrade, this.#initial)
+        : spellingOf("`reducerId`", options.reducerId);
   }
 
   /** The same keys, through another client. */
@@ -85,6 +101,7 @@ export class State<S, Op = unknown, Answer = unknown> {
 
   /** These keys' states, all of one moment. */
   async getMany(keys: readonly string[], options: CallOptions = {}): Promise<S[]> {
+    checkOptions(options, CALL);
     const answer = await this.client.api("GET", "/v1/state", {
       ...options,
       parameters: { key: this.#tags(keys) },
@@ -125,7 +142,8 @@ export class State<S, Op = unknown, Answer = unknown> {
    * Sets the key back to `initial`, and erases its records so far. It also needs the admin right. Others may write
    * the key meanwhile.
    */
-  async erase(key: string, { wait, ...options }: Omit<EraseOptions, "upto"> = {}): Promise<void> {
+  async erase(key: string, given: Omit<EraseOptions, "upto"> = {}): Promise<void> {
+    const { wait, ...options } = checkedOptions(given, { ...CALL, wait: true });
     const [tag] = this.#tags([key]) as [string];
     await this.client.erase(tag, { ...options, upto: 0n }); // A token that may not erase must change nothing.
     const clearing = { ...options, parameters: { key: tag } };
@@ -142,6 +160,7 @@ export class State<S, Op = unknown, Answer = unknown> {
     transition: Transition<S>,
     options: ChangeOptions,
   ): Promise<unknown> {
+    checkOptions(options, CHANGE);
     const { id = drawnId(), after, signal } = options;
     const target = { key: this.#tags(keys), version: this.#version };
     const began = performance.now();
@@ -158,7 +177,8 @@ export class State<S, Op = unknown, Answer = unknown> {
     let committed: Result | undefined;
     try {
       while (!committed) {
-        const parameters = { ...target, after, conflicts: verb === "transact" ? turns : undefined, since };
+        const own = verb === "transact" ? { conflicts: turns } : { reducer: this.#reducerId };
+        const parameters = { ...target, ...own, after, since };
         const given = (await post(verb, { parameters, body, id, onLostAttempt })) as
           GivenTurn | { answer: unknown };
         if (!("turn" in given)) return given.answer;

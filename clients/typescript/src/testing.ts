@@ -6,6 +6,7 @@ import type { AddressInfo } from "node:net";
 import { createInterface } from "node:readline";
 
 import { Client } from "./client.js";
+import { checkOptions } from "./options.js";
 import { nodeHandler } from "./workflow/index.js";
 
 type Workflows = Parameters<typeof nodeHandler>[1];
@@ -23,6 +24,7 @@ export type Skip = Partial<Record<keyof typeof UNITS_MS, number>>;
 /** A private cluster that calls the given functions, by prefix. Closing it deletes its data. */
 export class Sandbox {
   static async start(workflows: Workflows = {}, options: SandboxOptions = {}): Promise<Sandbox> {
+    checkOptions(options, { binary: true, timeoutMs: true });
     const { binary = process.env.METALOG_BINARY ?? "metalog", timeoutMs = 60e3 } = options;
     const server = createServer().listen(0, "127.0.0.1").unref();
     await once(server, "listening");

@@ -74,7 +74,7 @@ async function runScript(client, { id, input, name, hold, script }) {
         retries: line.retries === null ? undefined : (line.retries ?? 0),
         attempts: line.attempts,
       });
-    if (line.wait) return context.waitFor(line.wait, native(line));
+    if (line.wait) return context.waitFor(line.wait, { timeoutMs: native(line).timeoutMs });
     if (line.signal) return context.signal(line.signal, line.event, line.value);
     if (line.sleep) return context.sleep(line.sleep, line.seconds * 1000);
     if (line.child) return context.child(line.child);
@@ -101,21 +101,24 @@ async function runScript(client, { id, input, name, hold, script }) {
 }
 
 const operations = {
-  append: (client, it) => client.append(it.tag, it.data, it),
-  append_batch: (client, it) => client.appendBatch(it.tag, it.entries, it),
-  read: (client, it) => client.read(it.tag, it),
-  latest: (client, it) => client.latest(it.tag, it),
-  by_id: (client, it) => client.byId(it.tag, it.id, it),
-  by_seq: (client, it) => client.bySeq(it.seq, it),
-  tail: (client, it) => client.tail(it),
-  trim: (client, it) => client.trim(it.before, it),
-  erase: (client, it) => client.erase(it.tag, it),
-  release: (client, it) => client.release(it.tag, it),
+  append: (client, { tag, data, ...options }) => client.append(tag, data, options),
+  append_batch: (client, { tag, entries, ...options }) => client.appendBatch(tag, entries, options),
+  read: (client, { tag, ...options }) => client.read(tag, options),
+  latest: (client, { tag, ...options }) => client.latest(tag, options),
+  by_id: (client, { tag, id, ...options }) => client.byId(tag, id, options),
+  by_seq: (client, { seq, ...options }) => client.bySeq(seq, options),
+  tail: (client, options) => client.tail(options),
+  trim: (client, { before, ...options }) => client.trim(before, options),
+  erase: (client, { tag, ...options }) => client.erase(tag, options),
+  release: (client, { tag, ...options }) => client.release(tag, options),
   held: (client, it) => collect(client, client.held(it.prefix), it),
   close: (client) => client.close(),
-  records: (client, it) => collect(client, client.records(it.tag, it), it),
-  follow: (client, it) => collect(client, client.follow(it.tag, it), it),
-  first_followed_page: async (client, it) => (await client.followPages(it.tag, it).next()).value,
+  records: (client, { tag, take, appendEach, ...options }) =>
+    collect(client, client.records(tag, options), { take, appendEach }),
+  follow: (client, { tag, take, appendEach, ...options }) =>
+    collect(client, client.follow(tag, options), { take, appendEach }),
+  first_followed_page: async (client, { tag, ...options }) =>
+    (await client.followPages(tag, options).next()).value,
   async append_many(client, { tag, count }) {
     const results = await Promise.all(Array.from({ length: count }, () => client.append(tag, "x")));
     return { distinct: new Set(results.map(({ seq }) => seq)).size };
@@ -125,19 +128,19 @@ const operations = {
   call: runProgram,
   story: tellStory,
   start: (client, it) => workflow.start(client, it.id),
-  signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, it),
+  signal: (client, it) => workflow.signal(client, it.workflow, it.event, it.value, { id: it.id }),
   cancel: (client, it) => workflow.cancel(client, it.workflow),
   show: (client, it) =>
     workflow
       .show(client, it.workflow)
       .then((status) => ({ error: null, ...status, untaken_count: status.untakenCount })),
-  result: (client, it) => workflow.result(client, it.workflow, it),
+  result: (client, it) => workflow.result(client, it.workflow, { timeoutMs: it.timeoutMs }),
 };
 
-async function perform(call) {
-  const name = JSON.stringify(call.client);
-  if (!clients.has(name)) clients.set(name, new Client(native(call.client)));
-  return operations[call.do](clients.get(name), native(call));
+async function perform({ do: verb, client, ...call }) {
+  const name = JSON.stringify(client);
+  if (!clients.has(name)) clients.set(name, new Client(native(client)));
+  return operations[verb](clients.get(name), native(call));
 }
 
 createInterface({ input: process.stdin }).on("line", async (line) => {

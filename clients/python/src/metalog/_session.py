@@ -77,8 +77,8 @@ class Session:
         if operation.deadline < self._first_deadline:
             self._first_deadline = operation.deadline
             self._ring_by(self.clock.halfway_to(operation.deadline))
+        operation.wait_until = self.clock.real + request.wait
         if request.wait:
-            operation.wait_until = self.clock.real + request.wait
             self._attempt(operation, 0)
         elif self._queued or not self.has_place():
             operation.queued_at = self.clock.now
@@ -239,10 +239,12 @@ class Session:
                 body = _wire.SINCE.pack(request.since) + body
         request.open_attempts += operation.may_apply
         # A little short of the deadline, so that the engine's own account of a failure arrives in time. If
-        # there are other engines it is shorter still, in case this one is cut off from the cluster.
+        # there are other engines it is shorter still, in case this one is cut off from the cluster. But the
+        # log may only be slow, so after three failures it gets as long as the call has been trying.
         left = left - 0.05 if left > 0.5 else max(left * 0.9, 0)
         if self._fails_over:
-            left = min(left, settings.silence_limit * (1 << min(operation.failures, 2)))
+            tried = self.clock.real - operation.wait_until if operation.failures > 2 else 0
+            left = min(left, max(settings.silence_limit * (1 << min(operation.failures, 2)), tried))
         connection.send(request, operation.number, left, body)
 
     def _try_out(self, engine: Engine) -> None:

@@ -71,6 +71,13 @@ def with_missing(error: MetalogError, records: Sequence[Record]) -> MetalogError
     return error
 
 
+def in_doubt(error: MetalogError) -> MetalogError:
+    """For a failed request of a call whose earlier one has taken effect, or may have."""
+    if error.outcome == "unknown":
+        return error
+    return error_for(error.code, error.message, "unknown", error.retry, error.seq)
+
+
 def invalid(message: str) -> MetalogError:
     return MetalogError("invalid", message)
 

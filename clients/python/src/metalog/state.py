@@ -12,10 +12,12 @@ from ._dates import REDATING_SECONDS
 from ._dialogue import Dialogue, run
 from ._drawn_ids import drawn_id
 from ._handover import as_it_is, json_of
+from ._naming import spelling_of
+from ._reducer_ids import id_in_this_process
 from ._turn import Transition, Turn
 from .async_client import AsyncClient
 from .client import Client
-from .errors import Conflict, MetalogError, Trimmed, error_for, invalid
+from .errors import Conflict, MetalogError, Trimmed, in_doubt, invalid
 
 _LONGEST_PAUSE_SECONDS = 0.05
 _random = random.SystemRandom()
@@ -24,9 +26,12 @@ _random = random.SystemRandom()
 class State:
     """The keys that begin with `prefix`. With an AsyncClient, await each method.
 
-    `reducer(state, op)` returns the new state and the answer. It may run more than once, and in any process
-    that applies operations to the key, so it must have no side effects. A key begins as `initial`.
+    `reducer(state, op)` returns the new state and the answer. It may run more than once, and for other
+    callers of the key, so it must have no side effects. A key begins as `initial`.
     `upgrade(state, version)` brings a state of an earlier `version` to this one.
+
+    Callers run each other's operations only within one process, unless they give the same `reducer_id`, such
+    as their build's hash. Change it whenever the reducer, `initial` or `upgrade` may do something else.
     """
 
     def __init__(
@@ -38,6 +43,7 @@ class State:
         initial: Any = None,
         version: int = 1,
         upgrade: Callable[[Any, int], Any] | None = None,
+        reducer_id: str | None = None,
     ) -> None:
         self._client = client
         self._prefix = prefix
@@ -45,6 +51,7 @@ class State:
         self._initial = json_of("the initial state", initial)
         self._version = request.checked_number("version", version)
         self._upgrade = upgrade
+        self._reducer_id = None if reducer_id is None else spelling_of("`reducer_id`", reducer_id)
 
     def through(self, client: Client | AsyncClient) -> "State":
         """The same keys, through another client."""
@@ -123,7 +130,7 @@ class State:
                 while not erasing.is_over((yield erasing.request)):
                     yield request.PURGE_PAUSE_SECONDS
             except MetalogError as error:
-                raise _in_doubt(error) from None
+                raise in_doubt(error) from None
 
         return run(self._client, dialogue())
 
@@ -153,8 +160,10 @@ class State:
         turns, has_lost_attempt, has_lost_commit = 0, False, False
         try:
             while True:
-                conflicts = turns if verb == "transact" else None
-                parameters = {**target, "after": after, "conflicts": conflicts, "since": since}
+                own: dict[str, Any] = (
+                    {"conflicts": turns} if verb == "transact" else {"reducer": self._name_reducer()}
+                )
+                parameters = {**target, **own, "after": after, "since": since}
                 ask = request.api(
                     "POST", f"/v1/state/{verb}", parameters, body, id=id, timeout=_left(deadline)
                 )
@@ -176,14 +185,14 @@ class State:
                     # As an append does, it takes a new date only if it can't have made a record.
                     has_doubt = has_lost_attempt or has_lost_commit or outdated.outcome == "unknown"
                     if has_doubt or time.monotonic() >= began + REDATING_SECONDS:
-                        raise _in_doubt(outdated) from None
+                        raise in_doubt(outdated) from None
                     since = None
                 if verb == "transact":
                     yield _random.random() * min(0.001 * 2 ** min(turns, 10), _LONGEST_PAUSE_SECONDS)
         except MetalogError as error:
             # After a turn, another caller's turn may still have the operation.
             if has_lost_attempt or has_lost_commit or (turns and error.retry):
-                raise _in_doubt(error) from None
+                raise in_doubt(error) from None
             raise
         if failure is None:
             return turn.first_answer()
@@ -193,6 +202,9 @@ class State:
             "the reducer failed, but an earlier attempt got no answer, and may yet succeed on a later state"
         )
         raise MetalogError("unavailable", problem, "unknown", retry=True) from failure
+
+    def _name_reducer(self) -> str:
+        return self._reducer_id or id_in_this_process(self._reducer, self._upgrade, self._initial)
 
     def _take_turn(self, given: dict[str, Any], transition: Transition) -> tuple[Turn, Exception | None]:
         own, *others = given["operations"]
@@ -230,10 +242,6 @@ def _pair(result: object) -> tuple[Any, Any]:
     if not isinstance(result, tuple) or len(result) != 2:
         raise TypeError(f"the function must return a tuple (state, answer), not {result!r:.80}")
     return result[0], result[1]
-
-
-def _in_doubt(error: MetalogError) -> MetalogError:
-    return error_for(error.code, error.message, "unknown", error.retry, error.seq)
 
 
 def _left(deadline: float) -> float:

@@ -1,6 +1,7 @@
 // Replays the unfinished workflows against new code. It calls no step, and writes nothing.
 import type { Client } from "../client.js";
 import { MetalogError } from "../errors.js";
+import { checkedOptions } from "../options.js";
 import { summaryOf } from "./causes.js";
 import { Replayed } from "./errors.js";
 import { list } from "./listing.js";
@@ -17,13 +18,14 @@ export interface Misfit {
 }
 
 /** The unfinished workflows with this prefix, and perhaps that version, which this function doesn't fit. */
-export function check(
+export async function check(
   client: Client,
   prefix: string,
   workflow: Workflow,
-  { version }: { version?: string } = {},
+  options: { version?: string } = {},
 ): Promise<Misfit[]> {
-  return withCurrent(client, async (client) => {
+  const { version } = checkedOptions(options, { version: true });
+  return await withCurrent(client, async (client) => {
     if (typeof workflow !== "function") throw new TypeError("the workflow must be a function");
     const [misfits, ids]: [Misfit[], string[]] = [[], []];
     const checkSome = async (): Promise<unknown> =>

@@ -2,6 +2,7 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 
 import type { Client } from "../client.js";
+import { checkOptions, NONE } from "../options.js";
 import { type Answer, answerOf } from "./answers.js";
 import { closeIfItsServerHas, closeIfServerHas, SIGNATURE, watchServers } from "./closing.js";
 import { Functions, MAX_BODY_BYTES } from "./functions.js";
@@ -24,7 +25,9 @@ type NodeRequest = IncomingMessage & { rawBody?: unknown; body?: unknown };
 export function fetchHandler(
   client: Client,
   workflows: Record<string, Workflow>,
+  none?: never,
 ): (request: Request) => Promise<Response> {
+  checkOptions(none, NONE);
   const functions = new Functions(client, workflows);
   watchServers();
   return async (request) => {
@@ -44,7 +47,9 @@ export function fetchHandler(
 export function nodeHandler(
   client: Client,
   workflows: Record<string, Workflow>,
+  none?: never,
 ): (request: IncomingMessage, response: ServerResponse) => Promise<void> {
+  checkOptions(none, NONE);
   const functions = new Functions(client, workflows);
   return async (request, response) => {
     try {
@@ -86,7 +91,9 @@ export interface LambdaResult {
 export function lambdaHandler(
   client: Client,
   workflows: Record<string, Workflow>,
+  none?: never,
 ): (event: LambdaEvent, context?: { getRemainingTimeInMillis?(): number }) => Promise<LambdaResult> {
+  checkOptions(none, NONE);
   const functions = new Functions(client, workflows);
   return async (event, context) => {
     const method =

@@ -1,6 +1,8 @@
 // Finding workflows, and repairing them. The engines do the work.
 import type { Client } from "../client.js";
+import { inDoubt } from "../errors.js";
 import { spellingOf } from "../naming.js";
+import { checkOptions, checkedOptions, type Known, NONE } from "../options.js";
 import type { ApiOptions } from "../values.js";
 import { spelledVersion } from "./registration.js";
 import { spelledLabels } from "./starting.js";
@@ -28,10 +30,13 @@ export interface Filters {
   version?: string;
 }
 
+const FILTERS: Known<Filters> = { state: true, labels: true, idleForMs: true, version: true };
+
 type Query = ApiOptions["parameters"];
 
 /** By default those that haven't ended, mostly in the order of their IDs. Ended ones come newest first. */
 export async function* list(client: Client, prefix = "", filters: Filters = {}): AsyncGenerator<Row> {
+  checkOptions(filters, FILTERS);
   const used = current(client);
   try {
     yield* rows(used, "", queryOf(prefix, filters));
@@ -45,8 +50,13 @@ export async function* list(client: Client, prefix = "", filters: Filters = {}):
  * Has its function called now, whatever its backoff. False if it has ended.
  * With `abandonClaims`, a halted workflow goes on without the steps that its code doesn't reach.
  */
-export function retry(client: Client, workflow: string, { abandonClaims = false } = {}): Promise<boolean> {
-  return withCurrent(client, async (client) => {
+export async function retry(
+  client: Client,
+  workflow: string,
+  options: { abandonClaims?: boolean } = {},
+): Promise<boolean> {
+  const { abandonClaims = false } = checkedOptions(options, { abandonClaims: true });
+  return await withCurrent(client, async (client) => {
     const parameters = { id: workflow, abandon_claims: abandonClaims };
     return ((await client.api("POST", "/v1/workflows/retry", { parameters })) as { retried: boolean })
       .retried;
@@ -54,8 +64,9 @@ export function retry(client: Client, workflow: string, { abandonClaims = false 
 }
 
 /** Has it refuse further signals, and keep those that it has. False if it has ended. */
-export function closeSignals(client: Client, workflow: string): Promise<boolean> {
-  return withCurrent(client, async (client) => {
+export async function closeSignals(client: Client, workflow: string, none?: never): Promise<boolean> {
+  checkOptions(none, NONE);
+  return await withCurrent(client, async (client) => {
     const parameters = { id: workflow, upto: await client.tail() };
     return ((await client.api("POST", "/v1/workflows/close-signals", { parameters })) as { closed: boolean })
       .closed;
@@ -66,38 +77,45 @@ export function closeSignals(client: Client, workflow: string): Promise<boolean>
  * Continues a failed workflow from a step, as a new one, and gives that one's ID.
  * Without `force`, it is refused if an effect could be repeated.
  */
-export function restart(
+export async function restart(
   client: Client,
   workflow: string,
-  { fromStep, newId, force }: { fromStep?: string; newId?: string; force?: boolean } = {},
+  options: { fromStep?: string; newId?: string; force?: boolean } = {},
 ): Promise<string> {
-  return withCurrent(client, async (client) => {
+  const { fromStep, newId, force } = checkedOptions(options, { fromStep: true, newId: true, force: true });
+  return await withCurrent(client, async (client) => {
     const parameters = { id: workflow, from_step: fromStep, new_id: newId, force };
     return ((await client.api("POST", "/v1/workflows/restart", { parameters })) as { id: string }).id;
   });
 }
 
 /** Retries those that `list` gives, and gives their IDs. */
-export function retryAll(
+export async function retryAll(
   client: Client,
   prefix = "",
-  { abandonClaims, dryRun, ...filters }: Filters & { abandonClaims?: boolean; dryRun?: boolean } = {},
+  options: Filters & { abandonClaims?: boolean; dryRun?: boolean } = {},
 ): Promise<string[]> {
-  return act(client, "/retry-all", prefix, filters, { abandon_claims: abandonClaims, dry_run: dryRun });
+  const { abandonClaims, dryRun, ...filters } = checkedOptions(options, {
+    ...FILTERS,
+    abandonClaims: true,
+    dryRun: true,
+  });
+  return await act(client, "/retry-all", prefix, filters, { abandon_claims: abandonClaims, dry_run: dryRun });
 }
 
 /** Cancels those that `list` gives, and gives their IDs. It spares those that start meanwhile. */
-export function cancelAll(
+export async function cancelAll(
   client: Client,
   prefix = "",
-  {
+  options: Filters & { reason?: string; stopSteps?: boolean; dryRun?: boolean } = {},
+): Promise<string[]> {
+  const {
     reason = "",
     stopSteps,
     dryRun,
     ...filters
-  }: Filters & { reason?: string; stopSteps?: boolean; dryRun?: boolean } = {},
-): Promise<string[]> {
-  return act(client, "/cancel-all", prefix, filters, {
+  } = checkedOptions(options, { ...FILTERS, reason: true, stopSteps: true, dryRun: true });
+  return await act(client, "/cancel-all", prefix, filters, {
     reason: reason || undefined,
     stop_steps: stopSteps || undefined,
     dry_run: dryRun,
@@ -108,13 +126,15 @@ export function cancelAll(
 export async function moveAll(
   client: Client,
   prefix: string,
-  { to, dryRun, ...filters }: Filters & { to: string; dryRun?: boolean },
+  options: Filters & { to: string; dryRun?: boolean },
 ): Promise<string[]> {
+  const { to, dryRun, ...filters } = checkedOptions(options, { ...FILTERS, to: true, dryRun: true });
   return await act(client, "/move-all", prefix, filters, { to: spelledVersion(to), dry_run: dryRun });
 }
 
 /** Has the version `to` of its function serve it. False if it has that one, or isn't the cluster's to run. */
-export async function move(client: Client, workflow: string, to: string): Promise<boolean> {
+export async function move(client: Client, workflow: string, to: string, none?: never): Promise<boolean> {
+  checkOptions(none, NONE);
   const options = { to: spelledVersion(to) };
   return (await act(client, "/move-all", workflow, {}, options, JSON.stringify([workflow]))).length > 0;
 }
@@ -130,16 +150,16 @@ function act(
   return withCurrent(client, async (client) => {
     const query = { ...queryOf(prefix, filters), ...options, upto: await client.tail() };
     const ids: string[] = [];
-    for await (const { id } of rows(client, action, query, body)) ids.push(id);
+    try {
+      for await (const { id } of rows(client, action, query, body)) ids.push(id);
+    } catch (error) {
+      throw ids.length > 0 && !options?.dry_run ? inDoubt(error) : error;
+    }
     return ids;
   });
 }
 
-function queryOf(prefix: string, { state, labels = {}, idleForMs, version, ...others }: Filters): Query {
-  // A filter that was dropped would widen a cancel.
-  const [unknown] = Object.keys(others);
-  if (unknown)
-    throw new TypeError(`the filters are state, labels, idleForMs and version, and not ${unknown}`);
+function queryOf(prefix: string, { state, labels = {}, idleForMs, version }: Filters): Query {
   if (typeof prefix !== "string") throw new TypeError("the prefix must be a string");
   return {
     prefix: prefix || undefined,

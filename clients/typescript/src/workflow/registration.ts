@@ -1,6 +1,7 @@
 // Registering workflows' functions, and setting their steps' limits. It needs the admin right.
 import type { Client } from "../client.js";
 import { spellingOf } from "../naming.js";
+import { checkOptions, checkedOptions, NONE } from "../options.js";
 import { drawId } from "../request.js";
 import type { ApiOptions } from "../values.js";
 
@@ -19,18 +20,19 @@ export interface RegisteredFunction {
  * Has the cluster call `url` for the workflows with this prefix. It replaces an earlier registration.
  * Each workflow stays with the `version` that begins it. A new one gets `share` percent of them, or all.
  */
-export function register(
+export async function register(
   client: Client,
   prefix: string,
   url: string,
-  {
-    concurrency,
-    callTimeoutMs,
-    version,
-    share,
-  }: { concurrency?: number; callTimeoutMs?: number; version?: string; share?: number } = {},
+  options: { concurrency?: number; callTimeoutMs?: number; version?: string; share?: number } = {},
 ): Promise<void> {
-  return change(client, "PUT", "functions", prefix, {
+  const { concurrency, callTimeoutMs, version, share } = checkedOptions(options, {
+    concurrency: true,
+    callTimeoutMs: true,
+    version: true,
+    share: true,
+  });
+  return await change(client, "PUT", "functions", prefix, {
     url,
     version,
     share,
@@ -40,20 +42,29 @@ export function register(
 }
 
 /** Gives that version so many percent of the new workflows. With 100 it becomes the current one. */
-export function setShare(client: Client, prefix: string, version: string, share: number): Promise<void> {
-  return change(client, "PUT", "functions", prefix, { version, share });
+export async function setShare(
+  client: Client,
+  prefix: string,
+  version: string,
+  share: number,
+  none?: never,
+): Promise<void> {
+  checkOptions(none, NONE);
+  return await change(client, "PUT", "functions", prefix, { version, share });
 }
 
 /** Its workflows wait until they have a function again. A version that has any needs `force`. */
-export function unregister(
+export async function unregister(
   client: Client,
   prefix: string,
-  { version, force }: { version?: string; force?: boolean } = {},
+  options: { version?: string; force?: boolean } = {},
 ): Promise<void> {
-  return change(client, "DELETE", "functions", prefix, { version, force: force || undefined });
+  const { version, force } = checkedOptions(options, { version: true, force: true });
+  return await change(client, "DELETE", "functions", prefix, { version, force: force || undefined });
 }
 
-export async function functions(client: Client): Promise<RegisteredFunction[]> {
+export async function functions(client: Client, none?: never): Promise<RegisteredFunction[]> {
+  checkOptions(none, NONE);
   const answer = (await client.api("GET", "/v1/functions")) as { functions: RegisteredFunction[] };
   return answer.functions.map(({ prefix, url, state, version, share, workflows }) => ({
     prefix,
@@ -70,17 +81,19 @@ export function spelledVersion(version: unknown): string | undefined {
 }
 
 /** Limits the steps with `limit: name` in the workflows with this prefix, and each `name/KEY` by itself. */
-export function setLimit(
+export async function setLimit(
   client: Client,
   prefix: string,
   name: string,
-  { concurrency, perSecond }: { concurrency?: number; perSecond?: number },
+  options: { concurrency?: number; perSecond?: number },
 ): Promise<void> {
-  return change(client, "PUT", "limits", prefix, { name, concurrency, per_second: perSecond });
+  const { concurrency, perSecond } = checkedOptions(options, { concurrency: true, perSecond: true });
+  return await change(client, "PUT", "limits", prefix, { name, concurrency, per_second: perSecond });
 }
 
-export function removeLimit(client: Client, prefix: string, name: string): Promise<void> {
-  return change(client, "DELETE", "limits", prefix, { name });
+export async function removeLimit(client: Client, prefix: string, name: string, none?: never): Promise<void> {
+  checkOptions(none, NONE);
+  return await change(client, "DELETE", "limits", prefix, { name });
 }
 
 async function change(

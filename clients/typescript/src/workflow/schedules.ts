@@ -1,5 +1,6 @@
 // Schedules, which start a workflow at each time of a cron expression. The engines do the work.
 import type { Client } from "../client.js";
+import { checkOptions, checkedOptions, NONE } from "../options.js";
 import { drawId } from "../request.js";
 import type { ApiOptions } from "../values.js";
 import { spelledLabels } from "./starting.js";
@@ -33,12 +34,14 @@ export async function schedule(
   prefix: string,
   cron: string,
   input: unknown = null,
-  { timeZone, labels = {}, fairKey, catchUpMs, ...others }: ScheduleOptions = {},
+  options: ScheduleOptions = {},
 ): Promise<Schedule> {
-  // A misspelt time zone would silently mean UTC.
-  const [unknown] = Object.keys(others);
-  if (unknown)
-    throw new TypeError(`the options are timeZone, labels, fairKey and catchUpMs, and not ${unknown}`);
+  const {
+    timeZone,
+    labels = {},
+    fairKey,
+    catchUpMs,
+  } = checkedOptions(options, { timeZone: true, labels: true, fairKey: true, catchUpMs: true });
   const parameters = {
     prefix,
     cron,
@@ -53,7 +56,8 @@ export async function schedule(
 }
 
 /** Those whose prefix begins with this, in order. */
-export async function* schedules(client: Client, prefix = ""): AsyncGenerator<Schedule> {
+export async function* schedules(client: Client, prefix = "", none?: never): AsyncGenerator<Schedule> {
+  checkOptions(none, NONE);
   let cursor: string | undefined;
   do {
     const page = await call(client, "GET", "", { parameters: { prefix: prefix || undefined, cursor } });
@@ -62,17 +66,20 @@ export async function* schedules(client: Client, prefix = ""): AsyncGenerator<Sc
   } while (cursor !== undefined);
 }
 
-export async function pauseSchedule(client: Client, prefix: string): Promise<void> {
+export async function pauseSchedule(client: Client, prefix: string, none?: never): Promise<void> {
+  checkOptions(none, NONE);
   await call(client, "POST", "/pause", { parameters: { prefix }, id: drawId() });
 }
 
 /** It skips the times of its pause. */
-export async function resumeSchedule(client: Client, prefix: string): Promise<void> {
+export async function resumeSchedule(client: Client, prefix: string, none?: never): Promise<void> {
+  checkOptions(none, NONE);
   await call(client, "POST", "/resume", { parameters: { prefix }, id: drawId() });
 }
 
 /** The workflows that it has started go on. */
-export async function unschedule(client: Client, prefix: string): Promise<void> {
+export async function unschedule(client: Client, prefix: string, none?: never): Promise<void> {
+  checkOptions(none, NONE);
   await call(client, "DELETE", "", { parameters: { prefix }, id: drawId() });
 }
 

@@ -1,6 +1,7 @@
 // What has become of a workflow, as the engine sums up its records.
 import type { Client } from "../client.js";
 import { hasCode } from "../errors.js";
+import { checkOptions, NONE } from "../options.js";
 import type { UntakenSignal } from "./inbox.js";
 import { mayHaveInput } from "./starting.js";
 import { current, replaceIfRestored, withCurrent } from "./successors.js";
@@ -56,8 +57,9 @@ export interface Status {
 }
 
 /** Undefined if the workflow hasn't begun. */
-export function show(client: Client, workflow: string): Promise<Status | undefined> {
-  return withCurrent(client, async (client) => {
+export async function show(client: Client, workflow: string, none?: never): Promise<Status | undefined> {
+  checkOptions(none, NONE);
+  return await withCurrent(client, async (client) => {
     // The engine refuses an ID that has no records as it refuses a bad call.
     if (!(await client.latest(workflow ?? ""))) return undefined;
     const shown = (await client.api("GET", "/v1/workflows/show", {
@@ -68,7 +70,8 @@ export function show(client: Client, workflow: string): Promise<Status | undefin
 }
 
 /** The workflows with this prefix that haven't ended, in no useful order. It reads each one's history. */
-export async function* unfinished(client: Client, prefix = ""): AsyncGenerator<Status> {
+export async function* unfinished(client: Client, prefix = "", none?: never): AsyncGenerator<Status> {
+  checkOptions(none, NONE);
   const [used, tags] = [current(client), [] as string[]];
   const take = async (): Promise<Status[]> =>
     (await Promise.all(tags.splice(0).map((tag) => ifUnfinished(used, tag)))).flat();

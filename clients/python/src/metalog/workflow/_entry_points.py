@@ -9,7 +9,7 @@ from .._cursor import OUTAGE_PAUSE_SECONDS
 from .._handover import copies_arguments
 from ..async_client import AsyncClient
 from ..client import Client
-from ..errors import IdReused, MetalogError
+from ..errors import IdReused, MetalogError, in_doubt
 from ._async_run import AsyncContext
 from ._blocking_run import Context
 from ._checkpoints import Checkpoint
@@ -178,7 +178,10 @@ async def _cancel(io: Io, workflow: str, reason: str, stop_steps: bool) -> bool:
     if not (was_cancelled or await _append_once(io, workflow, CANCEL, note)):
         return False
     if stop_steps:
-        await _append_once(io, workflow, STOP_STEPS, {"workflow_format": FORMAT_7})
+        try:
+            await _append_once(io, workflow, STOP_STEPS, {"workflow_format": FORMAT_7})
+        except MetalogError as error:
+            raise (error if was_cancelled else in_doubt(error)) from None
     return True
 
 

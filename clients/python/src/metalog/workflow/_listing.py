@@ -10,6 +10,7 @@ from .._handover import copies_arguments
 from .._naming import spelling_of
 from ..async_client import AsyncClient
 from ..client import Client
+from ..errors import MetalogError, in_doubt
 from ._io import AsyncIo, BlockingIo, Io, complete
 from ._registration import spelled_version
 from ._starting import spelled_labels
@@ -284,7 +285,12 @@ class _Pages:
 
     async def act(self, **options: object) -> builtins.list[str]:
         self._parameters |= options | {"upto": await self._io.call(request.tail())}
-        ids = []
-        while self.has_more:
-            ids += [row.id for row in await self.next()]
+        ids: builtins.list[str] = []
+        try:
+            while self.has_more:
+                ids += [row.id for row in await self.next()]
+        except MetalogError as error:
+            if ids and not options.get("dry_run"):
+                raise in_doubt(error) from None
+            raise
         return ids
