@@ -231,5 +231,55 @@ TEST_F(Copies, AreRefusedIfAReleaseWithoutClaimsRanUpToTheCut) {
   EXPECT_THAT(refusal(true), HasSubstr("an earlier release"));
 }
 
+TEST_F(Copies, OfACopyKeepTheDoubtThatItWasGiven) {
+  add("input", R"("workflow_format":5,"keys":{"step/check":"a","step/book":"b"})");
+  step("check", kFailure);
+  add("restart", R"("of":"ship/0")");
+  step("book", kFailure);
+  fail_at("book");
+  EXPECT_THAT(refusal(), HasSubstr("'book' may have had its effect"));
+  EXPECT_THAT(refusal(false, "check"), Not(HasSubstr("'check'")));
+  copied(true);
+  EXPECT_EQ(json::View::of(data_of["input"])["keys"]["step/book"].text(), "b");
+}
+
+TEST_F(Copies, NeverHaveAStepThatAnUndosInnerStepMayHaveTakenBack) {
+  begin();
+  step("charge");
+  step("ship", kFailure);
+  claim("$undo charge");
+  step("refund", kDoubt, "$undo charge");
+  end("$undo charge", kFailure);
+  fail_at("$undo charge");
+  EXPECT_THAT(refusal(true, "ship"), HasSubstr("'charge' was undone"));
+  EXPECT_THAT(copied(true), IsEmpty());
+  EXPECT_FALSE(keeps_key("charge") || keeps_key("refund"));
+}
+
+TEST_F(Copies, KeepSignalsClosedThatWereClosedAfterTheCut) {
+  begin();
+  step("label", kFailure);
+  add("signal/late", kSuccess);
+  add("workflow/closed", "");
+  step("$close signals 1");
+  fail_at("label");
+  EXPECT_THAT(copied(), ElementsAre("signal/late", "workflow/closed"));
+}
+
+TEST_F(Copies, KeepSignalsClosedThatWereClosedBeforeACheckpoint) {
+  add("checkpoint", R"("workflow_format":7,"round":1,"closed":1)");
+  add("1/step/label", kFailure);
+  fail_at("label");
+  EXPECT_THAT(copied(true), ElementsAre("workflow/closed"));
+}
+
+TEST_F(Copies, TakeSignalsIfOnlyAChildsEndHasClosedThem) {
+  begin();
+  step("label", kFailure);
+  add("workflow/closed", R"("at_end":true)");
+  fail_at("label");
+  EXPECT_THAT(copied(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace metalog::dispatcher

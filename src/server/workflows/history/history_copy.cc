@@ -21,6 +21,7 @@ using Step = RecordedStep;
 
 constexpr size_t kMostNamedRisks = 5;
 constexpr uint64_t kFirstFormatWithClaims = 5;
+constexpr Bytes kClosingStepPrefix = "$close signals ";
 // The error of a result has this if its run knew of such a cut.
 constexpr Bytes kCutByARestore = "a restore has cut its history";
 
@@ -59,7 +60,7 @@ class Copier {
       if (record.tag == id_ && record.id == wire::kResultId) result_ = &record;
       if (result_ == nullptr) take(record);
     }
-    collect_steps(own_, steps_);
+    collect_steps(own_, inherited_keys_, steps_);
   }
 
   Reply<HistoryCopy> copy(Bytes from_step, bool force, uint64_t restored_at) {
@@ -153,8 +154,11 @@ class Copier {
   bool is_kept(const Step& step) const {
     return stands(step) || (step.outcome != nullptr && &step != from_ && is_inside_kept(step));
   }
-  // The copy calls it again under its old key, so that the outside system can tell a repeat.
-  bool is_resumed(const Step& step) const { return step.is_in_doubt() && !step.is_undo() && !is_kept(step); }
+  // The copy calls it again under its old key, so that the outside system can tell a repeat. An undo that may
+  // have had its effect has its step made anew, so the copy's would be another.
+  bool is_resumed(const Step& step) const {
+    return step.is_in_doubt() && step.enclosing_undo() == nullptr && !is_kept(step);
+  }
 
   // Force overrides none of these.
   Refusal check_prefix() const {
@@ -195,7 +199,7 @@ class Copier {
     if (reached_out_ != UINT64_MAX) found.emplace_back("it has signalled or started another workflow since");
     for (const Step& step : steps()) {
       if (is_kept(step) || !step.may_have_had_effect() || step.was_undone()) continue;
-      if (step.is_undo() && step.succeeded) continue;
+      if ((step.is_undo() && step.succeeded) || step.name.starts_with(kClosingStepPrefix)) continue;
       found.push_back(
           text("the step '", step.name, step.succeeded ? "' has succeeded" : "' may have had its effect"));
     }
@@ -217,9 +221,9 @@ class Copier {
   }
 
   // A copied step keeps its key for its undo. Any other that isn't resumed needs a new key, or it would get
-  // the old answer. A step that an earlier restart left in doubt stays so until it is reached.
+  // the old answer. A step that an earlier restart left in doubt stays so until it succeeds or is undone.
   std::string input() const {
-    std::map<std::string, std::string> keys = inherited_keys_;
+    InheritedKeys keys = inherited_keys_;
     uint64_t first_use = start_["keys_after"].exists() ? start_["keys_after"].count() : UINT64_MAX;
     for (const Step& step : steps()) {
       const std::string step_id = text(kStepPrefix, step.name);
@@ -282,7 +286,8 @@ class Copier {
       if (record == step->first_call && record->seq < cut_ && is_resumed(*step) && !step->is_abandoned())
         place_closed_claim(name, *record);
     } else if (name.starts_with(wire::kSignalPrefix) ||
-               (record->seq < cut_ && begins_with_any(name, {"patch/", "old/", "wait/", kClosedId}))) {
+               (name == kClosedId && !View::of(record->data)["at_end"].exists()) ||
+               (record->seq < cut_ && begins_with_any(name, {"patch/", "old/", "wait/"}))) {
       place(record->seq, name, record->data);
     } else if (record->seq < cut_ && begins_with_any(name, {"sleep/", "deadline/"})) {
       place_timer(name, *record);
@@ -291,6 +296,7 @@ class Copier {
 
   Reply<HistoryCopy> copy_records() {
     constexpr size_t kAddedRecords = 3;
+    if (start_["closed"].exists()) place(began_, kClosedId, R"({"workflow_format":7})");
     for (const NamedRecord& own : own_) {
       place_if_copied(own);
       if (placed_.size() + kAddedRecords > kMaxAppendRecords) return too_long_to_copy();
@@ -312,8 +318,8 @@ class Copier {
   const std::string round_prefix_;
   const std::string life_;
   Traits traits_;
-  std::map<std::string, std::string> inherited_keys_;  // By the IDs of their steps' records.
-  std::vector<const Record*> records_;                 // Those before the result.
+  InheritedKeys inherited_keys_;
+  std::vector<const Record*> records_;  // Those before the result.
   std::vector<NamedRecord> own_;
   std::map<Bytes, uint64_t, std::less<>> alarms_;
   RecordedSteps steps_;

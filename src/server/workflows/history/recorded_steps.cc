@@ -43,7 +43,12 @@ const RecordedStep* find(const RecordedSteps& steps, Bytes name) {
 }  // namespace
 
 bool RecordedStep::may_have_had_effect() const {
-  return succeeded || was_stopped_in_doubt.value_or(outcome == nullptr || calls != 1 || failed_in_doubt);
+  return succeeded || has_other_effect ||
+         was_stopped_in_doubt.value_or(outcome == nullptr || calls != 1 || failed_in_doubt);
+}
+
+const RecordedStep* RecordedStep::enclosing_undo() const {
+  return is_undo() ? this : find_outer(&RecordedStep::is_undo);
 }
 
 const RecordedStep* RecordedStep::find_outer(const std::function<bool(const RecordedStep&)>& fits) const {
@@ -59,12 +64,14 @@ const RecordedStep* RecordedStep::covering_undo() const {
   return undone == nullptr ? undo : undone->undo;
 }
 
-void collect_steps(std::span<NamedRecord> records, RecordedSteps& steps) {
+void collect_steps(std::span<NamedRecord> records, const InheritedKeys& keys, RecordedSteps& steps) {
   uint64_t abandoned_upto = 0;
+  uint64_t copied_upto = 0;
   for (NamedRecord& own : records) {
     const auto fields = json::View::of(own.record->data);
     if (own.name.starts_with(kAbandonPrefix))
       abandoned_upto = std::max(abandoned_upto, take_abandoning(steps, fields));
+    if (own.name == kCopyId) copied_upto = own.record->seq;
     const bool is_claim = own.name.starts_with(kClaimPrefix);
     const std::string id(is_claim ? fields["step"].text() : own.name);
     if (!id.starts_with(kStepPrefix)) continue;
@@ -79,6 +86,13 @@ void collect_steps(std::span<NamedRecord> records, RecordedSteps& steps) {
     step.abandoned_upto = std::max(step.abandoned_upto, abandoned_upto);
     if (step.within.starts_with(kStepPrefix))
       step.outer = find(steps, Bytes(step.within).substr(kStepPrefix.size()));
+    step.has_other_effect = step.ended() > copied_upto && keys.contains(text(kStepPrefix, name));
+  }
+  for (const auto& [name, step] : steps) {
+    if (const RecordedStep* undo = step.enclosing_undo(); undo != nullptr && step.may_have_had_effect())
+      steps.find(undo->name)->second.has_other_effect = true;
+  }
+  for (auto& [name, step] : steps) {
     const RecordedStep* undo = find(steps, text(kUndoPrefix, name));
     if (undo != nullptr && undo->may_have_had_effect()) step.undo = undo;
   }

@@ -14,6 +14,8 @@ inline constexpr Bytes kUndoPrefix = "$undo ";
 struct RecordedStep {
   uint64_t ended() const { return outcome == nullptr ? UINT64_MAX : outcome->seq; }
   bool is_undo() const { return name.starts_with(kUndoPrefix); }
+  // The undo that it is, or lies inside, or null.
+  const RecordedStep* enclosing_undo() const;
   // As the SDKs decide whether to undo it.
   bool may_have_had_effect() const;
   // The nearest of the steps around it that fits, or null.
@@ -35,6 +37,9 @@ struct RecordedStep {
   const client::Record* outcome = nullptr;
   bool succeeded = false;
   bool failed_in_doubt = false;
+  // It may have had its effect in the workflow that this one is a copy of, or is an undo whose inner step
+  // may.
+  bool has_other_effect = false;
   std::string within;                   // The record's ID of the step whose function began it.
   const RecordedStep* outer = nullptr;  // That step, if it has a record.
   const RecordedStep* undo = nullptr;   // Its own, if that may have had its effect.
@@ -50,7 +55,11 @@ struct NamedRecord {
   const RecordedStep* step = nullptr;  // If it is a step's claim or outcome.
 };
 
+// The keys that a restart's copy has from its original, by the IDs of their steps' records. Such a step
+// either has a copied outcome, or was left in doubt.
+using InheritedKeys = std::map<std::string, std::string>;
+
 // It sets the records' `step`.
-void collect_steps(std::span<NamedRecord> records, RecordedSteps& steps);
+void collect_steps(std::span<NamedRecord> records, const InheritedKeys& keys, RecordedSteps& steps);
 
 }  // namespace metalog::dispatcher
