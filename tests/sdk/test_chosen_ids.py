@@ -45,6 +45,13 @@ class AfterTheirRecordsHaveGone(Stories):
         self.assertRaises(metalog.IdReused, workflow.signal, self.client, id, "paid", id="payment")
         self.signal(id, "paid", name="second payment")
 
+    def test_a_start_with_a_key_counts_once_for_that_key(self):
+        for key in "first", "second":
+            workflow.run(self.client, id := "keyed", lambda context, _: None, key=key)
+            self.trim(forget=True)
+            for used in "first", key:
+                self.assertRaises(metalog.Trimmed, workflow.start, self.client, id, key=used)
+
     def test_a_signal_that_looks_like_a_workflows_own_counts_once(self):
         def send(tag, **fields):
             self.client.append(tag, json.dumps(fields), id="signal/" + "a" * 32, also=["audit"])
@@ -61,6 +68,17 @@ class AfterTheirRecordsHaveGone(Stories):
         self.trim(forget=True)
         self.begin_with(id, "starter", other)
         self.assertIn("an earlier workflow has had this ID", self.assert_ends(id, "failed").error)
+
+
+class WithinTheWindow(Stories):
+    up_flags = ("--set", "retention.ids=24h")
+
+    @story()
+    def test_a_step_whose_key_is_refused_as_trimmed_ends_in_doubt(self, id):
+        self.begin_with(id, "counted_once", f"labels/{id}", status=500, fails=["printed"])
+        self.trim()
+        self.assertEqual(self.call(id, "counted_once")["calls"], ["void"])
+        self.assertIn("could repeat its effect: trimmed", self.assert_ends(id, "failed").error)
 
 
 class StepsKeys(unittest.TestCase):

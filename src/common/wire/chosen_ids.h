@@ -2,6 +2,9 @@
 // day, whatever is trimmed or forgotten. See docs/protocol/holds.md.
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "common/wire/record.h"
 
 namespace metalog::wire {
@@ -14,7 +17,9 @@ inline constexpr Bytes kDrawnIdPrefix = "$drawn/";
 // key if there is one.
 inline constexpr Bytes kClusterKeyPrefix = "$cluster/";
 
-// An erased record has lost its data, and so counts if it may have had such an ID.
-bool has_chosen_id(const RecordView& record, bool is_erased = false);
+// What a shard remembers of the record, if anything. A start's own key is part of that, since the same ID
+// with another key is new work. An erased record has lost its data, and so counts if it may have had such an
+// ID.
+std::optional<std::string> chosen_id_of(const RecordView& record, bool is_erased = false);
 
 }  // namespace metalog::wire

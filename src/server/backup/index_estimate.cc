@@ -27,7 +27,7 @@ void IndexEstimate::add(const Batch& batch) {
       add_posting(entry.record.tag, batch.shard);
       size_bytes_ += wire::is_note(entry.record.id) ? kPostingBytes : 0;
       if (storage::shows_a_workflow(state_, entry.record)) size_bytes_ += kPostingBytes + sizeof(TagKey);
-      if (wire::has_chosen_id(entry.record, entry.erased)) size_bytes_ += kPostingBytes + sizeof(TagKey);
+      if (wire::chosen_id_of(entry.record, entry.erased)) size_bytes_ += kPostingBytes + sizeof(TagKey);
     }
     if (entry.is_record() || entry.kind == storage::EntryKind::kLink)
       entry.record.for_each_also([&](Bytes tag) { add_posting(tag, batch.shard); });

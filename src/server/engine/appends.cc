@@ -439,13 +439,13 @@ void Appends::refuse_as_forgotten(Append& append) {
   const Bytes id = append.first().id;
   const bool is_signal = id.starts_with(wire::kSignalPrefix);
   const bool maybe_applied = may_have_made(append, append.answer.seq);
-  const std::string why =
-      text(is_signal              ? "an earlier workflow with this ID has had a signal with this ID"
-           : id == wire::kInputId ? "an earlier workflow has had this ID, and so the same keys for its steps"
-                                  : "this tag and request ID were appended before",
-           ". Its tag is forgotten, but such an ID counts once for retention.chosen_ids. ",
-           id == wire::kInputId ? "If this is new work, start it with a key of its own"
-                                : "Give new work a new ID");
+  const std::string why = text(
+      is_signal              ? "an earlier workflow with this ID has had a signal with this ID"
+      : id == wire::kInputId ? "an earlier workflow has had this ID, and so the same keys for its steps"
+                             : "this tag and request ID were appended before",
+      ". Its tag is forgotten, but such an ID counts once for retention.chosen_ids. ",
+      id == wire::kInputId ? "If this is new work, start it with a key of its own that this ID has not had"
+                           : "Give new work a new ID");
   if (is_signal) return refuse(append, {ErrorCode::kIdReused, why, append.answer.seq, maybe_applied});
   refuse(append, {ErrorCode::kTrimmed, why, append.answer.trimmed_before, maybe_applied});
 }

@@ -36,8 +36,9 @@ void add_marker(Index& index, ShardId shard, const Marker& marker) {
 }
 
 void ChosenIds::add(const TagKey& tag, const Entry& entry, Ordinal ordinal) {
-  if (context_.chosen_ids_age > 0s && wire::has_chosen_id(entry.record, entry.erased))
-    pending_.push_back({ordinal, key_of_id(tag, entry.record.id)});
+  if (context_.chosen_ids_age == 0s) return;
+  if (const auto id = wire::chosen_id_of(entry.record, entry.erased))
+    pending_.push_back({ordinal, key_of_id(tag, *id)});
 }
 
 // A replica has applied every upgrade that precedes the cut which it settles.
@@ -76,10 +77,11 @@ void ChosenIds::expire() {
 
 Lookup ChosenIds::find(const TagKey& tag, const RecordView& record, SeqNum& used) const {
   const ShardId space = chosen_ids_space_of(shard_);
-  if (!is_in_use(context_.index, space) || !wire::has_chosen_id(record)) return Lookup::kReady;
+  const auto id = is_in_use(context_.index, space) ? wire::chosen_id_of(record) : std::nullopt;
+  if (!id) return Lookup::kReady;
   std::vector<Posting> found;
-  const Lookup lookup = context_.index.find(space, key_of_id(tag, record.id),
-                                            {expired_before() - 1, SeqNum::max(), 1, true}, found);
+  const Lookup lookup =
+      context_.index.find(space, key_of_id(tag, *id), {expired_before() - 1, SeqNum::max(), 1, true}, found);
   if (!found.empty()) used = std::max(used, found.front().seq);
   return lookup;
 }
