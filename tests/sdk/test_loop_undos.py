@@ -362,12 +362,32 @@ class LoopUndos(unittest.TestCase):
 
         self.assert_refunds(body, 3, 3, 3)
 
-    def test_an_order_that_moves_on_between_different_steps_stops_nothing(self):
+    def test_a_dict_that_is_filled_again_between_different_steps(self):
+        def by_item(context, _):
+            fill(request := {}, "ada")
+            context.step("ada", str, undo=lambda *_: self.refunds.append(request["to"]["name"]))
+            fill(request, "bob")
+            context.step("bob", str, undo=lambda *_: self.refunds.append(request["to"]["name"]))
+            sell_out()
+
+        def whole(context, _):
+            fill(request := {}, "ada")
+            context.step("ada", str, undo=lambda *_: self.refunds.append(dict(request)))
+            fill(request, "bob")
+            context.step("bob", str, undo=lambda *_: self.refunds.append(dict(request)))
+            sell_out()
+
+        for body in by_item, whole:
+            with self.subTest(body.__name__), self.assertRaisesRegex(RuntimeError, "reads 'request'"):
+                workflow.run(self.client, f"{self.id()}/{body.__name__}", body)
+        self.assertEqual(self.refunds, [])
+
+    def test_an_order_that_moves_on_stops_no_undo_that_reads_only_its_id(self):
         def body(context):
             order = {"id": 7, "stage": "new"}
-            context.step("reserve", str, undo=lambda *_: self.refunds.append(dict(order)["id"]))
+            context.step("reserve", str, undo=lambda *_: self.refunds.append(order["id"]))
             order["stage"] = "reserved"
-            context.step("charge", str, undo=lambda *_: self.refunds.append(dict(order)["id"]))
+            context.step("charge", str, undo=lambda *_: self.refunds.append(order["id"]))
             order["stage"] = "paid"
             sell_out()
 

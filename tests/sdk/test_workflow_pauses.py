@@ -1,6 +1,8 @@
 """How often a failing step is called: by default, with `backoff`, and after `RetryAfter`."""
 
+import email.utils
 import json
+import time
 
 from metalog import workflow
 from workflow_stories import Stories, story
@@ -78,6 +80,78 @@ class Pauses(Stories):
         workflow.cancel(self.client, id)
         self.assertEqual(self.call(id, "patient")["calls"], [])
         self.assert_ends(id, "cancelled")
+
+    @story()
+    def test_a_cancel_stops_it_at_once_however_often_it_has_paused(self, id):
+        self.begin_with(id, "patient", {"after": HOUR, "cancellable": True}, fails=["book"])
+        for _ in range(9):
+            self.fail_once_more(id)
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "patient")["calls"], [])
+        self.assert_ends(id, "cancelled")
+
+    def assert_cancel_outwaits_calls(self, id):
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "patient")["calls"], [])
+        self.assertEqual(workflow.show(self.client, id).state, "waiting")
+        quiet = next(it for it in self.client.records(id) if it.id.startswith("quiet/"))
+        self.client.append(id, "{}", id=f"alarm/{quiet.seq}")
+        self.assertEqual(self.call(id, "patient")["calls"], [])
+        self.assert_ends(id, "cancelled")
+
+    @story()
+    def test_a_cancel_calls_nothing_under_the_shared_claim(self, id):
+        workflow.start(self.client, id, {"cancellable": True})
+        for _ in range(9):
+            self.call(id, "patient", status=500, fails=["book"] * 4)
+        self.assert_cancel_outwaits_calls(id)
+
+    @story()
+    def test_a_cancel_calls_no_step_that_has_failed_since_a_run_hung(self, id):
+        workflow.start(self.client, id, {"after": HOUR, "cancellable": True})
+        finish_twin = self.held(id, "patient", "book", fails=["book"])
+        self.call(id, "patient", fails=["book"])
+        self.assert_cancel_outwaits_calls(id)
+        finish_twin()
+
+    @story()
+    def test_a_pause_shares_a_batch_with_its_failure(self, prefix):
+        for attempts in {}, {"attempts": 3}:
+            workflow.start(self.client, id := f"{prefix}/{len(attempts)}", {"after": HOUR} | attempts)
+            answer, gate = self.stalled(id, "patient", "pause/", fails=["book"])
+            self.assertFalse([it for it in self.ids(id) if it.startswith("called/")])
+            gate.open(), answer()
+            self.assertEqual(self.pauses(id), [HOUR])
+
+    @story()
+    def test_the_longest_pause_in_a_group_counts(self, id):
+        self.begin_with(id, "patient", {"after": HOUR, "grouped": True}, fails=["book"])
+        self.assertEqual(self.pauses(id), [HOUR])
+
+    @story()
+    def test_a_headers_value_gives_its_pause_or_else_a_minute(self, prefix):
+        for n, (header, seconds) in enumerate({" 120": 120, None: 60, "": 60, "soon 5": 60}.items()):
+            self.begin_with(id := f"{prefix}/{n}", "patient", {"after": header}, fails=["book"])
+            self.assertEqual(self.pauses(id), [seconds], header)
+        self.assertIn("'soon 5' names no time", workflow.show(self.client, id).error)
+        at = time.time() + 24 * HOUR
+        for n, date in enumerate([email.utils.formatdate(at, usegmt=True), time.asctime(time.gmtime(at))]):
+            self.begin_with(id := f"{prefix}/date {n}", "patient", {"after": date}, fails=["book"])
+            self.assertTrue(23.5 * HOUR < self.pauses(id)[0] <= 24 * HOUR, date)
+
+    @story()
+    def test_a_backoff_counts_only_its_own_pauses(self, id):
+        self.begin_with(id, "patient", {"after": HOUR, "backoff": [HOUR, 100 * HOUR]}, fails=["book"])
+        self.fail_once_more(id)
+        self.fail_once_more(id, code=1)
+        self.assertLessEqual(self.pauses(id)[-1], HOUR)
+
+    @story()
+    def test_an_inner_steps_failure_pauses_the_step_around_it(self, id):
+        self.begin_with(id, "patient", {"inner": True, "outer": [HOUR, HOUR]}, status=500, fails=["book"] * 4)
+        self.assertEqual(self.call(id, "patient")["calls"], [])
+        status = workflow.show(self.client, id)
+        self.assertEqual((status.state, status.step), ("waiting", "outer"))
 
     @story()
     def test_each_call_needs_a_place_under_its_limit(self, id):

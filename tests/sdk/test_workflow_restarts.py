@@ -1,10 +1,11 @@
 """A failed workflow goes on from a step, as a new one, and repeats no effect."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 from metalog import MetalogError, workflow
 from step_keys import step_key
-from workflow_stories import Stories, story
+from workflow_stories import CONCURRENT, Stories, story
 
 
 class Restarts(Stories):
@@ -97,6 +98,19 @@ class Restarts(Stories):
         self.assert_refused("'charge' may have had its effect", id)
         self.call(new := workflow.restart(self.client, id, force=True), "once_with_its_key")
         self.assert_ends(new, result=step_key(self.client, id, "step/charge"))
+
+    @story(*CONCURRENT)
+    def test_a_cancel_stops_no_plain_step_beside_a_copied_one(self, id):
+        self.fail_with(id, "transfer")
+        workflow.cancel(self.client, copy := workflow.restart(self.client, id))
+        self.assertEqual(self.call(copy, "transfer", code=1)["calls"], ["credit"])
+
+    @story()
+    def test_a_copy_undoes_a_step_in_doubt_that_it_stops_before_any_claim(self, id):
+        copied = {"value": "nowhere", "workflow_format": 5, "keys": {"step/label": "a" * 32}}
+        self.client.append(id, json.dumps(copied), id="input", hold=True)
+        workflow.cancel(self.client, id)
+        self.assertEqual(self.call(id, "counted_once")["calls"], ["void"])
 
     @story("blocking")
     def test_a_refund_or_a_signal_that_was_sent_rules_it_out(self, id):

@@ -24,7 +24,8 @@ function beforeFirstCall({ start, claimsByStep }: History, step: string): bigint
 
 /** A restore that has lost a claim has lost that call's operation too. */
 function mayHaveApplied(history: History, step: string): boolean {
-  return !!history.formatOfClaims() || !!history.claimsByStep.get(step)?.some(({ run }) => run);
+  const mayLackClaims = !!history.formatOfClaims() || !!history.start.keys?.[step];
+  return mayLackClaims || !!history.claimsByStep.get(step)?.some(({ run }) => run);
 }
 
 /** The step's function. */

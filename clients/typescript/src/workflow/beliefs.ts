@@ -17,8 +17,13 @@ const MAX_REPLAYS_OF_A_KIND = 32;
 /** Only the last suspension doesn't fit. That can tell a patch's paths apart, but stops no workflow. */
 export class OtherWait extends HistoryMismatch {}
 
+/** The end of the sleep whose ID is the message was only tried, and has led to another operation. */
+export class LedOn extends HistoryMismatch {}
+
 /** Those of one round. */
 export class Beliefs {
+  /** Under the present doubts. */
+  sleepsThatLeadOn: Set<string> | undefined;
   #held: Set<string> | undefined;
   /** For each replay, in order. */
   readonly #doubts: string[][] = [[]];
@@ -40,6 +45,12 @@ export class Beliefs {
 
   /** Prepares the next replay. If none is left, it throws the first one's mismatch. */
   revise(mismatch: HistoryMismatch): void {
+    if (mismatch instanceof LedOn) {
+      this.#held = undefined;
+      (this.sleepsThatLeadOn ??= new Set()).add(mismatch.message);
+      return;
+    }
+    this.sleepsThatLeadOn = undefined;
     const [tried, isOnlyWait] = [this.#doubts[this.#replays] ?? [], mismatch instanceof OtherWait];
     if (!isOnlyWait && newPaths(tried) === 0) this.#mismatch ??= mismatch;
     for (const name of [...(this.#held ?? [])].reverse())

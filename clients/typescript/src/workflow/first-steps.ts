@@ -44,6 +44,8 @@ export class FirstSteps {
 
   #wereCalled(): boolean {
     const { history } = this.recorder;
-    return !!history.formatOfClaims() || this.recorder.wasRestored() || history.claims.some((it) => it.run);
+    const hasCopiedCalls = Object.keys(history.start.keys ?? {}).length > 0;
+    const mayLackClaims = !!history.formatOfClaims() || this.recorder.wasRestored() || hasCopiedCalls;
+    return mayLackClaims || history.claims.some((it) => it.run);
   }
 }

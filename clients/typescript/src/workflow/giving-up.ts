@@ -3,14 +3,12 @@
 // The failing run only records the result in a note. Each later replay takes the function as far as the
 // history does, to learn its undos, and then leaves it. So code that has been mended can't go on half undone.
 import { MetalogError } from "../errors.js";
-import { summaryOf } from "./causes.js";
+import { failureOf } from "./causes.js";
 import { Suspect } from "./dispatch.js";
 import { FORMAT_7, GAVE_UP } from "./entries.js";
 import { GaveUp, HistoryMismatch, Replayed, Undecided } from "./errors.js";
 import type { Recorder } from "./recorder.js";
 import type { Replay } from "./replay.js";
-
-const MAX_FAILURE_CHARACTERS = 1000;
 
 /** Call it with what has ended a run. It throws that, or has the round replayed. */
 export async function giveUp(recorder: Recorder, replay: Replay, failure: unknown): Promise<never> {
@@ -19,7 +17,7 @@ export async function giveUp(recorder: Recorder, replay: Replay, failure: unknow
   if (recorder.isDry && !history.get(GAVE_UP)) throw failure;
   if (history.hasEnded || replay.isPastFunction || !endsByCancel(replay, failure)) throw failure;
   if (!history.get(GAVE_UP)) {
-    const cause = summaryOf(failure).slice(0, MAX_FAILURE_CHARACTERS);
+    const cause = failureOf(failure);
     try {
       replay.checkReached();
     } catch (mismatch) {
@@ -31,7 +29,9 @@ export async function giveUp(recorder: Recorder, replay: Replay, failure: unknow
     const error = `${result.error as string} (its code failed with ${cause})`;
     // A handler that has failed may have left a refund unmade, so someone must look at it.
     const hasFailed = replay.interruption.knowsOfCancel() && !replay.interruption.stop();
-    await recorder.appendNow(GAVE_UP, { ...(hasFailed ? {} : result), error, workflow_format: FORMAT_7 });
+    await recorder.appendNow({
+      [GAVE_UP]: { ...(hasFailed ? {} : result), error, workflow_format: FORMAT_7 },
+    });
   }
   throw new GaveUp(`the cancel has given ${history.tag} up`);
 }

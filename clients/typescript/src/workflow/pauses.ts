@@ -1,6 +1,6 @@
 // The pauses between a step's calls that must outlast a run. `pause/KEY/N` is the timer of a step's Nth.
-import { summaryOf } from "./causes.js";
-import { type Entry, PAUSE_PREFIX, textOf } from "./entries.js";
+import { errorsWithin, failureOf } from "./causes.js";
+import { type Entry, fieldsOf, PAUSE_PREFIX, textOf } from "./entries.js";
 import { isRetryAfter } from "./errors.js";
 import type { History } from "./history.js";
 import type { Recorder } from "./recorder.js";
@@ -11,7 +11,6 @@ import type { Content } from "./values.js";
 export type Backoff = readonly [first: number, longest: number];
 
 const SHORTEST_MS = 10;
-const MAX_FAILURE_CHARACTERS = 1000;
 
 export function checkedBackoff(backoff: Backoff): Backoff {
   const [first, longest] = Array.isArray(backoff) && backoff.length === 2 ? (backoff as Backoff) : [NaN, NaN];
@@ -23,8 +22,6 @@ export function checkedBackoff(backoff: Backoff): Backoff {
 /** Those of one step. */
 export class Pauses {
   readonly #history: History;
-  /** The ID of this run's last, which may still be queued. */
-  #begun: string | undefined;
   #timer: Timer | undefined;
 
   constructor(
@@ -34,22 +31,25 @@ export class Pauses {
     this.#history = recorder.history;
   }
 
-  /** Workflows that have failed together get different pauses, unless the error names one. */
-  begin(error: unknown, [first, longest]: Backoff = [0, 0]): void {
-    const count = this.#all().length;
-    const ms = isRetryAfter(error)
-      ? error.ms
-      : Math.min(first * 2 ** count, longest) * (1 - Math.random() / 4);
-    this.#begun = `${PAUSE_PREFIX}${this.#history.keyOf(this.step).slice(0, 16)}/${count + 1}`;
-    this.recorder.put(this.#begun, {
-      ...timerFields(Math.ceil(Math.max(ms, SHORTEST_MS))),
-      step: this.step,
-      error: summaryOf(error).slice(0, MAX_FAILURE_CHARACTERS),
-    });
+  /**
+   * The record of the next one, if there is any. Workflows that have failed together get different pauses, unless
+   * the error names one.
+   */
+  after(error: unknown, backoff: Backoff | undefined): Record<string, Content> | undefined {
+    const asked = errorsWithin(error).filter(isRetryAfter);
+    const ms =
+      asked.length > 0
+        ? asked.reduce((most, it) => Math.max(most, it.ms), 0)
+        : backoff && this.#drawn(backoff);
+    if (ms === undefined) return undefined;
+    const id = `${PAUSE_PREFIX}${this.#history.keyOf(this.step).slice(0, 16)}/${this.#all().length + 1}`;
+    const fields = { step: this.step, error: failureOf(error), asked: asked.length > 0 || undefined };
+    return { [id]: { ...timerFields(Math.ceil(Math.max(ms, SHORTEST_MS))), ...fields } };
   }
 
-  isRecording(): boolean {
-    return this.#begun !== undefined && !this.#history.get(this.#begun);
+  #drawn([first, longest]: Backoff): number {
+    const count = this.#all().filter((it) => !fieldsOf(it).asked).length;
+    return Math.min(first * 2 ** count, longest) * (1 - Math.random() / 4);
   }
 
   /** An operator's retry ends it. */

@@ -56,7 +56,7 @@ export class Polls {
       const poll = [...(this.#last?.values() ?? [])].find((it) => history.inbox?.first(it.event));
       if (poll) await this.recorder.extend({ [poll.reopening]: { workflow_format: FORMAT_6 } });
       else if (history.closedAt()) return;
-      else if (!result) await this.recorder.extend({ [CLOSED]: {} });
+      else if (!result) await this.recorder.extend({ [CLOSED]: { at_end: true } });
       else
         await this.recorder.extend(history.inbox?.size ? { untaken: history.untaken(), result } : { result });
       checkCode();

@@ -51,11 +51,11 @@ def applying(
             return True
         return False
 
-    async def undo(undo_key: str, done: Done) -> None:
+    async def undo(undo_key: str, done: Done) -> Any:
         """An operation that is in doubt is finished first. If that fails, it is ruled out instead."""
         if not done.has_value:
             if not _may_have_applied(history, f"step/{name}"):
-                return
+                return None
             try:
                 done = Done(done.key, await io.resolve(fn(done.key)), True)
             except TerminalError:
@@ -63,20 +63,21 @@ def applying(
             except Exception:
                 if not await use_up(done.key):
                     raise
-                return
-        await io.resolve(options["undo"](undo_key, done))
+                return None
+        return await io.resolve(options["undo"](undo_key, done))
 
     return options | {"fn": fn, "undo": undo if fn is apply_async else lambda *given: complete(undo(*given))}
 
 
 def _may_have_applied(history: History, step: str) -> bool:
     """A restore that has lost a claim has lost that call's operation too."""
-    return bool(history.format_field()) or any(it.run for it in history.claims_by_step.get(step, ()))
+    may_lack_claims = bool(history.format_field()) or history.inherits(step)
+    return may_lack_claims or any(it.run for it in history.claims_by_step.get(step, ()))
 
 
 def _before_first_call(history: History, step: str) -> int:
     """A record that precedes every use of the step's key, so that no trim can hide a repeat."""
-    if step in history.start.get("keys", ()) and "keys_after" in history.start:
+    if history.inherits(step) and "keys_after" in history.start:
         return int(history.start["keys_after"])
     first = outermost = history.claims_by_step[step][0]
     while claims := history.claims_by_step.get(outermost.fields.get("within", "")):

@@ -19,10 +19,15 @@ class OtherWait(HistoryMismatch):
     """Only the last suspension doesn't fit. That can tell a patch's paths apart, but stops no workflow."""
 
 
+class LedOn(HistoryMismatch):
+    """The end of the sleep with this ID was only tried, and has led to another operation."""
+
+
 class Beliefs:
     """Those of one round."""
 
     def __init__(self) -> None:
+        self.sleeps_that_lead_on: set[str] = set()  # Under the present doubts.
         self._held: dict[str, None] = {}
         self._doubts: list[frozenset[str]] = [frozenset()]  # For each replay, in order.
         self._replays = 0
@@ -41,6 +46,10 @@ class Beliefs:
 
     def revise(self, mismatch: HistoryMismatch) -> None:
         """Prepares the next replay. If none is left, it raises the first one's mismatch."""
+        if isinstance(mismatch, LedOn):
+            self._held.clear()
+            return self.sleeps_that_lead_on.add(str(mismatch))
+        self.sleeps_that_lead_on.clear()
         tried, is_only_wait = self._doubts[self._replays], isinstance(mismatch, OtherWait)
         if not (is_only_wait or _new_paths(tried)):
             self._mismatch = self._mismatch or mismatch

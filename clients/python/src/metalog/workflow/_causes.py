@@ -1,10 +1,12 @@
 """How an error that isn't recorded as an outcome is shown to an operator."""
 
 import traceback
+from collections.abc import Iterator
 
 from ._errors import is_only_cancels, recorded_form
 
 _MOST_CAUSES = 4
+_MAX_FAILURE_CHARACTERS = 1000
 
 
 def summary_of(error: BaseException) -> str:
@@ -17,6 +19,20 @@ def summary_of(error: BaseException) -> str:
             summary += f" (caused by {line})"
         error = cause
     return summary
+
+
+def failure_of(error: BaseException) -> str:
+    """The same, for a record."""
+    return summary_of(error)[:_MAX_FAILURE_CHARACTERS]
+
+
+def errors_within(error: BaseException, wrappers: int = 0) -> Iterator[BaseException]:
+    """The error itself, a group's members, and those that it was raised `from`."""
+    yield error
+    for member in error.exceptions if isinstance(error, BaseExceptionGroup) else ():
+        yield from errors_within(member, wrappers)
+    if error.__cause__ and wrappers < _MOST_CAUSES:
+        yield from errors_within(error.__cause__, wrappers + 1)
 
 
 def culprit_of(error: BaseException) -> BaseException:

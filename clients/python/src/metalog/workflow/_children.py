@@ -77,6 +77,9 @@ class Start(Step):
         self._was_erased = self._history.take_tombstone(self._child, after=self._began_after) is not None
         return self._was_erased
 
+    def _final_refusal(self, error: Exception) -> None:
+        """The parent's own history shows whether it has started the child."""
+
     async def _call(self, io: Io) -> Any:
         refusals: list[MetalogError] = []
         while not (self._has_record() or self._history.has_ended):

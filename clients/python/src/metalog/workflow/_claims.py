@@ -7,17 +7,17 @@ still have had its effect, so every claim binds the code until the step has an o
 
 from collections.abc import Sequence
 
-from ._causes import summary_of
-from ._entries import CALL_PREFIX, PLACED_PREFIX, STOP_STEPS, Claim, Entry
+from ._causes import failure_of
+from ._entries import CALL_PREFIX, PLACED_PREFIX, Claim, Entry
 from ._recorder import Place, Recorder
 from ._renewals import Renewals
 from ._timer import Timer, timer_fields
 from ._values import Content, encode
 
 # A step that keeps failing must not keep growing its history. So this claim stays open, for all later runs.
+# A pause grows the history anyway, so the claim that follows one is `unshared`.
 _SHARED_CLAIM = 8
 _OWN_RUNS_TIMEOUT_MS = 60_000
-_MAX_FAILURE_CHARACTERS = 1000
 _UNCALLED = {"error": "its lent place had expired, so it wasn't called", "uncalled": True}
 
 
@@ -33,6 +33,7 @@ class Claims:
         self._step = step
         self._attempts = attempts
         self._timer: Timer | None = None
+        self._quiet: Timer | None = None
         self._step_key = ""
 
     def step_key(self) -> str:
@@ -54,7 +55,8 @@ class Claims:
         return any(it.run and it.run != self.run and not self._is_open(it) for it in self._all())
 
     def may_lack_a_call(self) -> bool:
-        return self.may_be_incomplete or self._recorder.was_restored()
+        """For a step without an outcome. If a restart has kept its key, it was in doubt."""
+        return self.may_be_incomplete or self._recorder.was_restored() or self._history.inherits(self._step)
 
     def count_before(self, seq: int) -> int:
         return sum(it.seq < seq for it in self._all())
@@ -63,9 +65,8 @@ class Claims:
         return bool(self._attempts) or self.has_undo
 
     def has_shared(self) -> bool:
-        if self._attempts or not (shared := self._all()[_SHARED_CLAIM - 1 :]):
-            return False
-        return any(self._is_open(it) and not self._history.is_abandoned(it) for it in shared)
+        shared = self._shared()
+        return bool(shared) and any(self._is_open(it) and not self._history.is_abandoned(it) for it in shared)
 
     def take(
         self, cancellable: bool | None, within: str | None, is_stopping: bool, place: Place | None
@@ -83,6 +84,8 @@ class Claims:
             fields["loan"] = self._recorder.dispatch.number
         if is_stopping:
             fields["stopping"] = True
+        if len(self._all()) + 1 >= _SHARED_CLAIM and self._has_paused_since(self._all()[-1]):
+            fields["unshared"] = True
         if self.are_timers():
             fields |= timer_fields(self.timeout_ms())
         return self._put(fields)
@@ -103,9 +106,15 @@ class Claims:
         dispatch.placing_runs.add(self.run)
         return {"place": dispatch.number}
 
-    async def close(self, error: Exception) -> None:
-        if (own := self.own()) and not self._is_shared(own):
-            await self._recorder.append_now(own.end, {"error": summary_of(error)[:_MAX_FAILURE_CHARACTERS]})
+    async def close(self, error: Exception, pause: dict[str, Content] | None = None) -> None:
+        """The pause shares the batch, or a run that ended between the two would call again at once."""
+        own = self.own()
+        end = {own.end: {"error": failure_of(error)}} if own and own not in self._shared() else {}
+        if pause and end:
+            await self._recorder.append_now(end | pause)
+        # A twin may have taken either ID, which refuses the whole batch.
+        await self._recorder.append_now(pause or {})
+        await self._recorder.append_now(end)
 
     def give_up_if_late(self) -> bool:
         """The log's time says whether its claim came while the loan lasted. If not, this queues its end."""
@@ -129,15 +138,32 @@ class Claims:
 
     def may_be_under_way(self, has_called: bool) -> bool:
         """In another run. A step that hangs would renew that for ever, so it holds for two timeouts."""
-        others = [it for it in self._all() if it.run != self.run or self._is_shared(it)]
-        if not any(map(self._is_open, others)):
+        if self._history.get(self._quiet_id()) and self.quiet().position():
+            return False
+        if self.has_shared():
+            return True
+        if not (calls := [it for it in self._all() if it.run != self.run and self._is_open(it)]):
             return False
         if not (dispatch := self._recorder.dispatch):
             return not has_called
-        times = [it.time for it in others if it is others[0] or not it.fields.get("stopping")]
-        # Calls under the shared claim have no times.
-        cancel = (self._history.get(STOP_STEPS) or self._history.cancel) if self.has_shared() else None
-        return not dispatch.is_two_timeouts_past(max(*times, cancel.time if cancel else 0))
+        times = (it.time for it in calls if it is calls[0] or not it.fields.get("stopping"))
+        return not dispatch.is_two_timeouts_past(max(times))
+
+    def may_repeat(self) -> bool:
+        """Whether a step that is to be stopped may be called, to learn how its last call has ended. Not if
+        that is known to have failed, nor under the shared claim, which doesn't show it."""
+        last = next((it for it in reversed(self._all()) if not it.fields.get("stopping")), None)
+        if not last or self.has_shared() or self._history.get(self._quiet_id()):
+            return False
+        return self._is_open(last) and not self._has_paused_since(last)
+
+    def quiet(self) -> Timer:
+        """It outlasts every call that is under way. No run that has read its start begins another."""
+        if not self._quiet:
+            self._quiet = Timer(self._recorder, self._quiet_id())
+            timeout_ms = max([self.timeout_ms(), *(it.fields["ms"] for it in self._counted())])
+            self._quiet.start(timeout_ms / 1000, {})
+        return self._quiet
 
     def are_suspect(self) -> bool:
         """Whether the function may be what kills its process, or a neighbour could take its last attempt."""
@@ -163,10 +189,8 @@ class Claims:
     def open_call(self, before: int, ended_runs: Sequence[object]) -> Timer | None:
         """The timeout of the last call that may still be under way."""
         if self.has_shared():
-            # Calls under it leave no record, but their runs had all begun before the step had its own.
-            timer = Timer(self._recorder, f"quiet/{self.step_key()[:16]}")
-            timer.start(max([self.timeout_ms(), *(it.fields["ms"] for it in self._counted())]) / 1000, {})
-            return timer
+            # Calls under it leave no record, but their runs had all begun before this timer.
+            return self.quiet()
         calls = [it for it in self._counted() if it.seq < before and it.run not in ended_runs]
         calls = list(filter(self._is_open, calls))
         return self._latest_timer(calls) if calls else None
@@ -204,8 +228,16 @@ class Claims:
     def _is_open(self, claim: Claim) -> bool:
         return bool(claim.run) and not self._history.get(claim.end)
 
-    def _is_shared(self, claim: Claim) -> bool:
-        return not self._attempts and claim in self._all()[_SHARED_CLAIM - 1 :]
+    def _shared(self) -> list[Claim]:
+        late = () if self._attempts else self._all()[_SHARED_CLAIM - 1 :]
+        return [it for it in late if "unshared" not in it.fields]
+
+    def _has_paused_since(self, claim: Claim) -> bool:
+        pauses = self._history.pauses.get(self._step)
+        return bool(pauses and pauses[-1].seq > claim.seq)
+
+    def _quiet_id(self) -> str:
+        return f"quiet/{self.step_key()[:16]}"
 
     def _put(self, fields: Content) -> str:
         fields |= self._history.format_field()

@@ -47,5 +47,5 @@ class FirstSteps:
 
     def _were_called(self) -> bool:
         history = self._history
-        may_lack_claims = history.format_field() or self._recorder.was_restored()
+        may_lack_claims = history.format_field() or self._recorder.was_restored() or history.start.get("keys")
         return bool(may_lack_claims) or any(it.run for it in history.claims)

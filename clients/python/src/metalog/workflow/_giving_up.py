@@ -7,14 +7,12 @@ history does, to learn its undos, and then leaves it. So code that has been mend
 from typing import Any
 
 from ..errors import MetalogError
-from ._causes import summary_of
+from ._causes import failure_of
 from ._dispatch import Suspect
 from ._entries import FORMAT_7, GAVE_UP
 from ._errors import GaveUp, HistoryMismatch, Replayed, Undecided, value_of
 from ._recorder import Recorder
 from ._replay import Replay
-
-_MAX_FAILURE_CHARACTERS = 1000
 
 
 async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Replay:
@@ -27,7 +25,7 @@ async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Rep
     if replay.follows_giving_up:
         return replay.after_giving_up()
     if not history.get(GAVE_UP):
-        cause = summary_of(failure)[:_MAX_FAILURE_CHARACTERS]
+        cause = failure_of(failure)
         try:
             replay.check_reached()
         except HistoryMismatch as mismatch:
@@ -39,7 +37,7 @@ async def give_up(recorder: Recorder, replay: Replay, failure: Exception) -> Rep
         # A handler that has failed may have left a refund unmade, so someone must look at it.
         if replay.interruption.knows_of_cancel() and not replay.interruption.stop():
             result = {}
-        await recorder.append_now(GAVE_UP, result | {"error": error, "workflow_format": FORMAT_7})
+        await recorder.append_now({GAVE_UP: result | {"error": error, "workflow_format": FORMAT_7}})
     raise GaveUp(f"the cancel has given {history.tag} up")
 
 

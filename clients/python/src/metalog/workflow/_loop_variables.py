@@ -4,9 +4,9 @@ A Python function reads its outer variables, and what is in them, when it is cal
 would break an undo that reads what is assigned after it, such as the step's result, so only the author can
 mend this.
 
-The rule is that nothing which an undo reads may be overwritten by the work of repeating its step. Inside a
-dict, a list or an object, adding overwrites nothing, and nor does replacing `None`.
-See journal/values-and-names.md.
+The rule is that nothing which an undo reads may be overwritten by its step's loop, or on the way to the next
+step whose undo reads it. Inside a dict, a list or an object, adding overwrites nothing, and nor does
+replacing `None`. See journal/values-and-names.md.
 """
 
 import ast
@@ -89,13 +89,13 @@ class LoopVariables:
 
 
 def _readers_that_saw_it_change(sightings: list[_Sighting]) -> set[CodeType]:
-    """Different undos may read one order as it moves on, so only their strings and numbers count."""
+    """Among different undos a variable may name a newer object, as long as what they read in it stays."""
     if _is_global(sightings[0].reading):  # Other workflows may have changed it.
         return set()
     groups: defaultdict[CodeType | None, list[_Sighting]] = defaultdict(list)
     for it in sightings:
         groups[it.reading.reader].append(it)
-        if not it.reading.path and type(it.leaves.get((), ())) in (str, int, float, type(UNSET), type(None)):
+        if not it.reading.is_of_identity():
             groups[None].append(it)
     changed = (group for group in groups.values() if any(_differ(*pair) for pair in pairwise(group)))
     return {it.reading.reader for group in changed for it in group}

@@ -3,7 +3,7 @@
 import math
 import random
 
-from ._causes import summary_of
+from ._causes import errors_within, failure_of
 from ._entries import PAUSE_PREFIX, Entry
 from ._errors import RetryAfter
 from ._recorder import Recorder
@@ -14,7 +14,6 @@ Backoff = tuple[float, float]  # The first pause and the longest, in seconds.
 
 _SHORTEST_SECONDS = 0.01
 _MOST_DOUBLINGS = 64
-_MAX_FAILURE_CHARACTERS = 1000
 
 
 def checked_backoff(backoff: object) -> Backoff:
@@ -33,24 +32,21 @@ class Pauses:
         self._recorder = recorder
         self._history = recorder.history
         self._step = step
-        self._begun: str | None = None  # The ID of this run's last, which may still be queued.
         self._timer: Timer | None = None
 
-    def begin(self, error: Exception, backoff: Backoff | None) -> None:
-        """Workflows that have failed together get different pauses, unless the error names one."""
-        count = len(self._all())
-        if isinstance(error, RetryAfter):
-            seconds = error.seconds
-        else:
-            assert backoff
+    def after(self, error: Exception, backoff: Backoff | None) -> dict[str, Content] | None:
+        """The record of the next one, if there is any. Workflows that have failed together get different
+        pauses, unless the error names one."""
+        fields: Content = {"step": self._step, "error": failure_of(error)}
+        if asked := [it.seconds for it in errors_within(error) if isinstance(it, RetryAfter)]:
+            seconds, fields["asked"] = max(asked), True
+        elif backoff:
+            count = sum("asked" not in it.fields() for it in self._all())
             seconds = min(backoff[0] * 2 ** min(count, _MOST_DOUBLINGS), backoff[1]) * random.uniform(0.75, 1)
-        fields = timer_fields(math.ceil(max(seconds, _SHORTEST_SECONDS) * 1000))
-        fields |= {"step": self._step, "error": summary_of(error)[:_MAX_FAILURE_CHARACTERS]}
-        self._begun = f"{PAUSE_PREFIX}{self._history.key_of(self._step)[:16]}/{count + 1}"
-        self._recorder.put(self._begun, fields)
-
-    def is_recording(self) -> bool:
-        return self._begun is not None and not self._history.get(self._begun)
+        else:
+            return None
+        id = f"{PAUSE_PREFIX}{self._history.key_of(self._step)[:16]}/{len(self._all()) + 1}"
+        return {id: timer_fields(math.ceil(max(seconds, _SHORTEST_SECONDS) * 1000)) | fields}
 
     def current(self) -> Timer | None:
         """An operator's retry ends it."""

@@ -61,7 +61,7 @@ class Polls:
             elif history.closed_at():
                 return
             elif result is None:
-                batch = {CLOSED: b"{}"}
+                batch = {CLOSED: encode({"at_end": True})}
             elif history.count_untaken():
                 batch = {"untaken": encode(history.untaken()), "result": result}
             else:

@@ -35,6 +35,9 @@ class Reading(NamedTuple):
     path: Path
     is_selected: bool  # A variable picks the item, as in `receipts[n]`.
 
+    def is_of_identity(self) -> bool:
+        return self.path[-1:] == (_WHICH,)
+
     def objects(self) -> list[object]:
         """From the variable's value to what is read, as they are now."""
         found = [self.root]

@@ -89,10 +89,15 @@ def _with_done(undo: Undo, done: Done, timeout_ms: int) -> Callable[[str], Any]:
         if not done.has_value and is_running(done.key, timeout_ms):
             raise TimeoutError("a call of the step to be undone is still running in this process")
         # Nothing reads an undo's result, so one that isn't JSON must not hold up the others.
-        return _discard(result) if inspect.isawaitable(result := undo(key, done)) else None
+        return _discard(result) if inspect.isawaitable(result := undo(key, done)) else _check_ran(result)
 
     return call
 
 
 async def _discard(result: Awaitable[Any]) -> None:
-    await result
+    _check_ran(await result)
+
+
+def _check_ran(result: object) -> None:
+    if inspect.isgenerator(result) or inspect.isasyncgen(result):
+        raise TypeError("an undo has returned a generator, which nothing runs")
