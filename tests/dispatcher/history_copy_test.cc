@@ -147,6 +147,16 @@ TEST_F(Copies, EndBeforeAFailedUndoIfNothingWasUndone) {
   EXPECT_THAT(copied(), ElementsAre("step/charge", "call/label/1", "step/label"));
 }
 
+TEST_F(Copies, EndBeforeTheFirstOfTwoFailedUndos) {
+  begin();
+  step("charge");
+  step("reserve");
+  step("$undo reserve", kFailure);
+  step("$undo charge", kFailure);
+  fail_at("$undo charge");
+  EXPECT_THAT(copied(), ElementsAre("step/charge", "step/reserve"));
+}
+
 TEST_F(Copies, EndBeforeTheFirstInnerFailureThatTheyLack) {
   begin();
   claim("buy");

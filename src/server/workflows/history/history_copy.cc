@@ -120,7 +120,10 @@ class Copier {
     if (from_ == nullptr && !from_step.empty())
       return invalid(text("it has no outcome of a step '", from_step, "'"));
     for (const Step& step : steps()) {
-      if (step.undo != nullptr && step.ended() < (from_ == nullptr ? UINT64_MAX : from_->ended()))
+      // The result names only the last undo that has failed.
+      const bool is_failed_undo = from_step.empty() && step.is_undo() && !step.succeeded;
+      if ((step.undo != nullptr || is_failed_undo) &&
+          step.ended() < (from_ == nullptr ? UINT64_MAX : from_->ended()))
         from_ = &step;
     }
     if (from_ == nullptr) return invalid("its error came from no step, so name the step to restart from");
