@@ -25,7 +25,8 @@ A cancel calls a step again if another run's claim is open, since that finds out
 | --- | --- |
 | Never call, and always wait for the open claim's timeout | After any crash, a refund would wait a minute, and a step without an undo would stay in doubt for good. |
 | No shared claim | A step that fails for a month would add 86,000 records (calculated). |
-| **Call only if the last claim is open, unshared and not followed by a pause** | Chosen. Otherwise the run awaits `quiet/KEY`, which the undo awaited anyway. |
+| Call only if the last claim is open | Built. `repeating-proxy-lets-the-refund-overtake-the-charge` failed: a twin's charge outlasted the wait, and only a repeat under its key settles that. |
+| **Call only for a recent claim that is open and unshared, and not after a pause** | Chosen. Otherwise the run awaits `quiet/KEY`, which the undo awaited anyway. |
 
 A claim that follows a pause says `unshared`. Inferring that from the pause was rejected, since 0.6.0's eighth claim follows one too, and has served many calls.
 

@@ -107,7 +107,7 @@ class Pauses(Stories):
         self.assert_cancel_outwaits_calls(id)
 
     @story()
-    def test_a_cancel_calls_no_step_that_has_failed_since_a_run_hung(self, id):
+    def test_a_cancel_calls_no_step_that_has_paused_since_a_run_hung(self, id):
         workflow.start(self.client, id, {"after": HOUR, "cancellable": True})
         finish_twin = self.held(id, "patient", "book", fails=["book"])
         self.call(id, "patient", fails=["book"])

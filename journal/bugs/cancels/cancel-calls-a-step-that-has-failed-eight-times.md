@@ -6,7 +6,7 @@
 
 **Cause:** The eighth claim stays open for all later runs, so a call always seemed to be under way, and was repeated to learn its outcome.
 
-**Fix:** A cancel repeats a call only if the step's last claim is open and its own. Otherwise it waits one timeout, and stops the step. A call that follows a pause has its own claim, so then it waits for nothing. [The rule](../../rules-of-the-replay.md#cancels) has the options.
+**Fix:** A cancel repeats no call under the shared claim, or after a pause. It waits one timeout, and stops the step. A call that follows a pause has its own claim, so then it waits for nothing. [The rule](../../rules-of-the-replay.md#cancels) has the options.
 
 **Cost:** From the eighth on, each pause adds a claim and its end to the history.
 

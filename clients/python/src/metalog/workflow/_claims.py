@@ -150,12 +150,11 @@ class Claims:
         return not dispatch.is_two_timeouts_past(max(times))
 
     def may_repeat(self) -> bool:
-        """Whether a step that is to be stopped may be called, to learn how its last call has ended. Not if
-        that is known to have failed, nor under the shared claim, which doesn't show it."""
+        """Whether a step that is to be stopped may be called, so that an open call can't overtake the stop.
+        Not if it has paused, nor under the shared claim, which doesn't show whether there is such a call."""
         last = next((it for it in reversed(self._all()) if not it.fields.get("stopping")), None)
-        if not last or self.has_shared() or self._history.get(self._quiet_id()):
-            return False
-        return self._is_open(last) and not self._has_paused_since(last)
+        has_paused = last and self._has_paused_since(last)
+        return not (has_paused or self.has_shared() or self._history.get(self._quiet_id()))
 
     def quiet(self) -> Timer:
         """It outlasts every call that is under way. No run that has read its start begins another."""
