@@ -185,6 +185,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [workflows-that-lose-nothing](workflows-that-lose-nothing.md): The cluster's handling of late signals, erased children and failing workflows.
 - [claims-bind-the-code](claims-bind-the-code.md): A claim is the only evidence of a call.
 - [held-tasks](held-tasks.md): What may happen under an asyncio task while its cancel is put off.
+- [rules-of-the-replay](rules-of-the-replay.md): One rule each for a copy's doubts, a trimmed ID in a step, a cancel's calls, and a sleep beside a step.
 - [restarts-copy-a-prefix](restarts-copy-a-prefix.md): A restart copies a prefix of the history, or is refused.
 - [late-api-calls](late-api-calls.md): One rule for late attempts of API calls.
 - [bulk-calls](bulk-calls.md): Which workflows a bulk call reaches.
