@@ -99,8 +99,8 @@ Lookup HeldEstimate::count_stored_tags() {
   }
   const double part = cursor ? (static_cast<double>(cursor->high) + 1) / 0x1p64 : 1;
   // Where keys can be forged, they may all lie at the front.
-  stored_tags_ = static_cast<uint64_t>(
-      std::min(held / part, static_cast<double>(file.info().size_bytes / sizeof(StoredHold))));
+  const uint64_t most_tags = file.info().size_bytes / sizeof(StoredHold);
+  stored_tags_ = static_cast<uint64_t>(std::min(held / part, static_cast<double>(most_tags)));
   counted_pass_ = pass;
   return Lookup::kReady;
 }

@@ -134,7 +134,7 @@ Status save_table_copy(Disk& disk, ClusterId cluster, const Segment& segment, co
   const Status status =
       overwrite(disk, name, wrap(Magic::kTable, cluster, content) + wrap(Magic::kTable, cluster, list));
   if (status) return status;
-  const Status removed = remove_if_present(disk, name);  // A bad sector in it would fail the next write too.
+  Status removed = remove_if_present(disk, name);  // A bad sector in it would fail the next write too.
   return status.failure().error_number == ENOSPC ? removed : status;
 }
 
