@@ -9,6 +9,7 @@ import json
 import random
 import sys
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -31,6 +32,7 @@ class Order:
         self.plan = draw_plan(draw, overlaps="py" not in self.sdks)
         self.is_served, self.problems, self.refusals = threading.Event(), [], []
         self.old_calls = draw.choice([1, 2, 4, 1000]) * UPGRADES
+        self.old_until_ms = 0  # The old SDKs have the bugs, so what they decide isn't judged.
         steps = steps_of(self.plan)
         sound = [it for it in steps if not any(it["faults"])]
         for it in sound:
@@ -51,7 +53,7 @@ class Order:
             return status.state in ("completed", "failed", "cancelled") or is_reached(status)
 
         self.is_served.set()
-        if not until(look, 300, gap=0.1):
+        if not until(look, 300, gap=0.25):
             self.problems.append("it is stuck")
         return w.has_ended(self.id)
 
@@ -72,7 +74,8 @@ class Order:
         counts["cancelled in a pause"] += 1
         calls = w.bank.calls[f"down {self.down['name']}", self.name]
         retries = [it.seq for it in w.client.records(self.id) if it.id.startswith("workflow/retry/")]
-        if calls > 1 and max(retries, default=0) < self.pause().seq:
+        cancel = next(it for it in w.client.records(self.id) if it.id == "workflow/cancel")
+        if calls > 1 and max(retries, default=0) < self.pause().seq and self.old_until_ms < cancel.time:
             self.problems.append("its cancel has called a step that had paused")
 
     def cancel_beside_the_sleep(self):
@@ -86,7 +89,11 @@ class Order:
             workflow.retry(w.client, self.id)
         self.settle()
         effects, ids = w.bank.effects(self.name), w.ids(self.id)
-        if records["workflow/cancel"].time <= due and self.pause() and "step/s00" in ids:
+        if (
+            max(records["workflow/cancel"].time, self.old_until_ms) <= due
+            and self.pause()
+            and "step/s00" in ids
+        ):
             counts[f"cancelled beside {self.plan['sleep']}"] += 1
             was_beside = next(it for it in w.client.records(self.id) if it.id == "step/s00").time > due
             if "charge" in effects or (
@@ -159,7 +166,10 @@ class Platform(World):
         first, second = (self.pool[random.choice(order.sdks), is_old] for _ in range(2))
         if order.has_twins and random.random() < 0.05:
             threading.Thread(target=self.forward, args=(second, headers, body)).start()
-        return self.forward(first, headers, body)
+        answer = self.forward(first, headers, body)
+        if is_old:
+            order.old_until_ms = time.time() * 1000
+        return answer
 
 
 with Platform() as w:
