@@ -79,6 +79,7 @@ class Leader {
 
   wire::Report report_;  // These two are kept for their memory.
   Entry cut_ = entry::Cut{};
+  std::deque<MetaIndex> open_cuts_;  // Proposed, and perhaps not committed.
   Time next_cut_at_{};
   Time review_at_{};
   Time chores_at_{};

@@ -82,6 +82,15 @@ using WitnessesDisks = Story;
 
 TEST_F(WitnessesDisks, ThatAreSlowKeepTheirLeader) { slow_down_storage(cluster, 2s, false); }
 
+struct SlowDisksAndAShortRetention : Story {
+  SlowDisksAndAShortRetention() : Story({.retention = {.age = 300ms}}) {}
+};
+
+TEST_F(SlowDisksAndAShortRetention, LeaveRoomForCutsAmongTheTicks) {
+  append(tag, "old");
+  slow_down_storage(cluster, 1500ms, false);
+}
+
 struct VerySlowDisks : Story {
   VerySlowDisks() : Story({.storage_nodes = 5, .shards = 5}) {}
 };
