@@ -87,18 +87,13 @@ void CopySearch::on_no_mark(const Check& check) {
       context_->state().erasures().covers(context_->hasher()(candidate_.copy), candidate_.listed_at);
   const bool may_be_trimmed =
       listed == Listed::kCopied || (listed == Listed::kBegun && check.kept_from > candidate_.listed_at);
-  if (listed == Listed::kBegun && !is_used) {
-    believe_list(Stage::kFoundUnfinished);
-  } else if (!may_be_trimmed || is_erased) {
-    try_next_candidate();
-  } else if (candidate_.unsealed_list.empty() || !is_used) {  // It may have been forgotten.
-    believe_list(Stage::kFound);
-  } else if (check.kept_from > SeqNum(1)) {
-    stage_ = Stage::kSeekingLoss;
-    look_ = {candidate_.copy, {}, check.kept_from - 1};
-  } else {
-    try_next_candidate();
-  }
+  if (listed == Listed::kBegun && !is_used) return believe_list(Stage::kFoundUnfinished);
+  if (!may_be_trimmed || is_erased) return try_next_candidate();
+  // A tag that looks unused may have been forgotten.
+  if (candidate_.unsealed_list.empty() || !is_used) return believe_list(Stage::kFound);
+  if (check.kept_from <= SeqNum(1)) return try_next_candidate();
+  stage_ = Stage::kSeekingLoss;
+  look_ = {candidate_.copy, {}, check.kept_from - 1};
 }
 
 void CopySearch::believe_list(Stage found) {
