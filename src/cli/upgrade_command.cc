@@ -1,7 +1,6 @@
 // `metalog upgrade finalize`.
 #include <CLI/CLI.hpp>
 #include <iostream>
-#include <ranges>
 
 #include "cli/connection.h"
 #include "cli/see_through.h"
@@ -19,7 +18,9 @@ constexpr size_t kMostNamed = 100;
 std::string lines_about(Bytes heading, const std::map<std::string, std::string>& copies, Bytes joint) {
   if (copies.empty()) return "";
   std::string out = text(heading, " (", copies.size(), "):\n");
-  for (const auto& [copy, more] : copies | std::views::take(kMostNamed)) {
+  size_t named = 0;
+  for (const auto& [copy, more] : copies) {
+    if (++named > kMostNamed) break;
     append_escaped(out += "  ", text(copy, joint, more));
     out += '\n';
   }

@@ -25,8 +25,8 @@ old = Local(root + "/old", "--shards=2", *flags, binary=as_user)
 log = client_of(old)
 await_backup(place, log.append("ann", "1 Park Row").seq)
 new = Local(root + "/new", binary=as_user, start=False)
-with open(root + "/standby.log", "w") as log:
-    standby = spawn(as_user, "standby", place, "--dir", new.dir, *flags, stderr=log)
+with open(root + "/standby.log", "w") as errors:
+    standby = spawn(as_user, "standby", place, "--dir", new.dir, *flags, stderr=errors)
 given(until(lambda: new.run("promote", place, "--check")[0] == 0, 40, 0.3), "the standby didn't catch up")
 
 status, said = run(as_user if CONTROL else BIN, "promote", place, "--dir", new.dir, "--timeout", 15)
