@@ -3,7 +3,7 @@
 import http.client
 import json
 from typing import Any
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import urlencode, urljoin, urlsplit
 
 import jsonschema
 from local_cluster import ROOT
@@ -27,11 +27,15 @@ class Api:
     def raw(
         self, method: str, target: str, body: bytes | None = None, headers: Any = None
     ) -> tuple[int, bytes]:
+        """It follows the redirect that dates a change, and not that of an append."""
         connection = http.client.HTTPConnection(self.address, timeout=60)
         try:
             connection.request(method, target, body, headers or {})
             response = connection.getresponse()
-            return response.status, response.read()
+            text = response.read()
+            if response.status == 307 and json.loads(text)["error"] == "conflict":
+                return self.raw(method, urljoin(target, response.headers["Location"]), body, headers)
+            return response.status, text
         finally:
             connection.close()
 

@@ -181,6 +181,20 @@ class LateRequests(unittest.TestCase):
         self.assertRegex(self.cluster.run("held", "t"), r"^t\t")
         self.assertEqual(self.post("/v1/records?tag=t&release=true&if_last=1"), 201)
 
+    def test_a_change_without_a_date_is_made_only_for_a_caller_that_follows_the_redirect(self) -> None:
+        for method, target in (
+            ("PUT", "/v1/schedules?prefix=bill/&cron=@yearly"),
+            ("PUT", "/v1/functions?prefix=bill/&url=http://127.0.0.1:1/"),
+            ("PUT", "/v1/limits?prefix=bill/&name=bank&concurrency=1"),
+        ):
+            caller, path = HttpCaller(self.engine), target.partition("?")[0]
+            self.addCleanup(caller.close)
+            caller.connection.request(method, target)
+            self.assertEqual(caller.connection.getresponse().status, 307)
+            self.assertNotIn(b"bill/", self.other.raw("GET", path)[1])
+            self.assertEqual(self.other.raw(method, target)[0], 200)
+            self.assertIn(b"bill/", self.other.raw("GET", path)[1])
+
     def test_an_attempt_with_since_makes_no_second_record_however_late_it_arrives(self) -> None:
         verbs = ("records?tag=t", "workflows/start?id=w", "workflows/signal?id=w&event=paid")
         targets = [f"/v1/{verb}&since={self.since()}" for verb in verbs]

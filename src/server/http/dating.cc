@@ -7,40 +7,38 @@ using client::Callback;
 using client::Reply;
 using dispatcher::CallDate;
 
-// A request that waits for its date, and so outlives the call of `serve`.
-struct Undated {
-  Request request;
-  Respond respond;
-  std::string token;
-  Sessions::Held session;
-  Call call{};
-};
+// An arrival's time may be this early.
+constexpr Duration kLeeway = 1s;
 
-// A caller that gives `since` is known to date its calls, so it is told the tail. For others, the arrival
-// must do.
-void handle_without_upto(const Route& route, Exchange& exchange) {
-  const auto undated = std::make_shared<Undated>(Undated{exchange.request, exchange.respond, exchange.token,
-                                                         exchange.sessions.for_call(exchange.token)});
-  exchange.call.carrier = undated;
-  const auto go_on = [&route, &sessions = exchange.sessions, &reads = exchange.blocking_reads,
-                      weak = std::weak_ptr(undated), date = exchange.date](const Reply<client::Date>& known) {
-    const std::shared_ptr<Undated> alive = weak.lock();
+// Nothing tells such a request from a late attempt. So it gets a date, which only a caller that still waits
+// can send back.
+void tell_date(Exchange& exchange) {
+  const auto held = std::make_shared<Sessions::Held>(exchange.sessions.for_call(exchange.token));
+  exchange.call.carrier = held;
+  const auto answer = [weak = std::weak_ptr(held), respond = exchange.respond, asked = exchange.request.query,
+                       redirects = !exchange.date.since &&
+                                   !exchange.request.is_call](const Reply<client::Date>& date) {
+    const auto alive = weak.lock();
     if (!alive) return;
-    if (!known || date.since)
-      return alive->respond(failure(known ? date.refusal(known->tail) : known.error()));
-    const bool is_new = monotonic_now() < date.arrived_after + CallDate::kGrace;
-    Exchange dated{alive->request, alive->respond, sessions, reads, alive->token};
-    dated.date = {date.arrived_after, {}, is_new ? known->tail : known->tail_before, true};
-    route.handle(dated);
-    alive->call = std::move(dated.call);
+    if (!date) return respond(failure(date.error()));
+    client::Error refusal = dispatcher::needs_new_date(date->tail);
+    const uint64_t since = std::max<uint64_t>(date->trimmed_before, 1);
+    if (redirects)
+      refusal.message += text(" and since=", since, ", or follow the redirect, as `curl -L` does");
+    Response response = failure(refusal);
+    if (redirects) {
+      response.status = 307;
+      response.location = text('?', asked, asked.empty() ? "" : "&", "since=", since, "&upto=", date->tail);
+    }
+    respond(std::move(response));
   };
-  undated->session->date({{exchange.date.arrived_after + CallDate::kGrace}, exchange.timeout}, go_on);
+  (*held)->date({{exchange.date.arrived_after}, exchange.timeout}, answer);
 }
 
-// A proxy may keep the connection of a caller that has gone. An arrival's time may be a little early.
+// A proxy may keep the connection of a caller that has gone.
 bool has_timed_out(const Exchange& exchange) {
-  return monotonic_now() > exchange.date.arrived_after + 2 * CallDate::kGrace +
-                               exchange.timeout.value_or(client::Options().timeout);
+  return monotonic_now() >
+         exchange.date.arrived_after + kLeeway + exchange.timeout.value_or(client::Options().timeout);
 }
 
 class DatedLog final : public dispatcher::SessionLog {
@@ -49,7 +47,7 @@ class DatedLog final : public dispatcher::SessionLog {
       : SessionLog(session, exchange.timeout.value_or(client::Options().timeout)), date_(exchange.date) {}
 
   std::optional<client::Error> refuse_if_late(uint64_t record) const override {
-    return date_.precedes(record, monotonic_now()) ? std::optional(date_.refusal(record)) : std::nullopt;
+    return date_.precedes(record) ? std::optional(dispatcher::needs_new_date(record)) : std::nullopt;
   }
   void append(const client::Batch& batch, Callback<client::Appended> done) override {
     client::Batch dated = batch;
@@ -71,8 +69,7 @@ void date_and_handle(const Route& route, Exchange& exchange) {
   if (date.since == 0U)
     exchange.query.fail("the parameter since must be at least 1: take it from the header Metalog-Since");
   if (late == Late::kReplaces || late == Late::kLeases) date.upto = exchange.query.take_number("upto");
-  if (late == Late::kReplaces && !date.upto && !exchange.query.has_mistake())
-    return handle_without_upto(route, exchange);
+  if (late == Late::kReplaces && !date.upto && !exchange.query.has_mistake()) return tell_date(exchange);
   if (late == Late::kLeases && has_timed_out(exchange))
     return exchange.respond(
         failure({.retry = true, .message = "timed out: the request was held up in the engine"}));

@@ -42,8 +42,8 @@ Task<Reply<Answer>> try_to_clear(Cell& cell, const std::string& id, Call& call) 
   }
   const Reply<Snapshot> snapshot = co_await cell.look();
   if (!snapshot) co_return snapshot.error();
-  const bool is_outdated = call.date.precedes(snapshot->changed, cell.world().timers.now());
-  if (is_outdated && snapshot->is_lost) co_return call.date.refusal(snapshot->last);
+  const bool is_outdated = call.date.precedes(snapshot->changed);
+  if (is_outdated && snapshot->is_lost) co_return dispatcher::needs_new_date(snapshot->last);
   if (!is_outdated) {
     const Reply<Answer> cleared = co_await write_empty(cell, *snapshot, id, call);
     if (!failed_with(cleared, ErrorCode::kConflict) || call.has_ended()) co_return cleared;
@@ -51,7 +51,7 @@ Task<Reply<Answer>> try_to_clear(Cell& cell, const std::string& id, Call& call) 
   // A busy key would otherwise change before each further attempt.
   const Reply<client::Appended> reserved = co_await cell.reserve();
   if (!reserved) co_return reserved.error();
-  if (is_outdated) co_return call.date.refusal(reserved->seq);
+  if (is_outdated) co_return dispatcher::needs_new_date(reserved->seq);
   co_return conflict("the key has changed");
 }
 
