@@ -1,4 +1,5 @@
 // A workflow's start of a tag that has lost records. An error that names a record says that it has never run.
+#include "common/wire/admin.h"
 #include "dispatcher/stories.h"
 
 namespace metalog::sim {
@@ -6,6 +7,8 @@ namespace {
 
 class InnerStarts : public Undispatched {
  protected:
+  using Undispatched::Undispatched;
+
   // The index then drops what has been forgotten.
   void let_indexes_merge() {
     cluster.run_for(35s);
@@ -52,6 +55,8 @@ TEST_F(InnerStarts, AfterAForgettingATagIsSaidToHaveRunOnlyIfThatIsKnown) {
 
 class PlainSignals : public InnerStarts {
  protected:
+  using InnerStarts::InnerStarts;
+
   client::Reply<client::Appended> signal(const std::string& id,
                                          client::Hold hold = client::Hold::kUnchanged) {
     return await<client::Appended>([&](WireLog& log, auto done) {
@@ -106,6 +111,28 @@ TEST_F(PlainSignals, AreOrdinaryThoughTheTagHasLostRecordsWithAWorkflowsIds) {
 
 TEST_F(PlainSignals, AreRefusedOnceAnUnheldWorkflowHasLostItsInput) {
   append({.tag = tag, .data = R"({"workflow_format":5})", .id = "input"});
+  trim_all();
+  EXPECT_TRUE(is_too_late("late"));
+}
+
+struct PlainSignalsAfterAnUpgrade : PlainSignals {
+  PlainSignalsAfterAnUpgrade() : PlainSignals(2, second_release()) {}
+};
+
+TEST_F(PlainSignalsAfterAnUpgrade, AreRefusedThoughTheirWorkflowEndedBeforeIt) {
+  begin();
+  end();
+  cluster.install(this_release());
+  for (const Node& node : cluster.nodes()) {
+    node.restart();
+    ASSERT_TRUE(cluster.settle());
+  }
+  const std::string finalize = encoded(wire::Command(wire::FinalizeCommand{kThirdClusterVersion}));
+  for (int tries = 0; tries < 60 && cluster.state().version() < kThirdClusterVersion; ++tries) {
+    cluster.run_for(1s);
+    std::ignore = await<std::string>([&](WireLog& log, auto done) { log.admin(finalize, done); });
+  }
+  ASSERT_EQ(cluster.state().version(), kThirdClusterVersion);
   trim_all();
   EXPECT_TRUE(is_too_late("late"));
 }

@@ -121,9 +121,12 @@ Ruling Admission::rule_on_plain_signal(const Proposal& proposal) {
   SeqNum erased;
   const SeqNum from = context_.state().trims().forgotten_before();
   Lookup lookup = history_.erased_beginning(tag, kept_from(), erased);
-  if (lookup == Lookup::kReady)
-    lookup = history_.newest_in(wire::workflow_key(tag), from,
-                                erased != SeqNum() ? SeqNum::max() : kept_from(), input);
+  const SeqNum before = erased != SeqNum() ? SeqNum::max() : kept_from();
+  if (lookup == Lookup::kReady) lookup = history_.newest_in(wire::workflow_key(tag), from, before, input);
+  // Before the third version, a workflow's input left the same posting as any other. A refusal loses nothing.
+  const bool has_older_past = context_.state().name() == 0;
+  if (lookup == Lookup::kReady && input == SeqNum() && has_older_past)
+    lookup = history_.newest_in(wire::input_key(tag), from, before, input);
   if (lookup != Lookup::kReady) return wait_for(lookup);
   return input != SeqNum() ? ended : Ruling();
 }
