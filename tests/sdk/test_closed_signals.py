@@ -1,5 +1,7 @@
 """A workflow whose signals are closed takes each signal that it has accepted, and refuses the others."""
 
+import json
+
 from metalog import workflow
 from workflow_stories import CONCURRENT, Stories, story
 
@@ -30,6 +32,14 @@ class ClosedSignals(Stories):
             self.call(id, "closing_till")
             self.assert_ends(id, result=0)
             self.assertFalse(workflow.close_signals(self.client, id))
+
+    @story()
+    def test_a_closing_keeps_out_the_sdks_whose_checkpoints_would_release_it(self, id):
+        workflow.start(self.client, id, [False, 0])
+        workflow.close_signals(self.client, id)
+        self.assertEqual(json.loads(self.client.by_id(id, "workflow/closed").data), {"workflow_format": 7})
+        self.call(id, "closing_till")
+        self.assert_ends(id, result=0)
 
     @story()
     def test_its_own_signal_is_refused_too(self, id):

@@ -28,7 +28,9 @@ with World() as w:
     w.await_waiting(ID)
     given(workflow.close_signals(w.client, ID), "the signals weren't closed")
     given(not w.signal(ID, "deposit", 10), "a signal was accepted at once")
-    w.await_waiting(ID, "audit")
+    # An SDK that refuses the history makes no checkpoint.
+    if not until(lambda: "needs a newer release" in (w.show(ID).error or ""), 10):
+        w.await_waiting(ID, "audit")
     w.trim()
     is_open = until(lambda: w.signal(ID, "deposit", 10) or w.trim(), 10, 0.5)
     verdict(
