@@ -55,6 +55,38 @@ On four cores of a busy machine, a workflow of three steps took 30 ms from its s
 | limits | They go by the ID's prefix, so they hold across versions. A search waits for the longest timeout among them. |
 | removal | A count can miss a workflow that a run is just handing to that version. It then waits, and the list shows the version as removed. |
 
+## A workflow belongs to a prefix and a version
+The claim above, that a workflow keeps its code if a longer prefix is added, was false if that prefix used the same name. The rejected options are reasoned, and weren't built.
+
+| option | verdict |
+| --- | --- |
+| Refuse a name that a nested prefix has. | A repository that deploys both prefixes under its commit's name could no longer deploy. |
+| Put the prefix into the note. | Checkpoints, suspensions, calls and saved tables would need it too. That takes new SDKs and a cluster version. |
+| **Give the later namesake another name inside.** | It is `NAME+.N`, where N is its prefix's length. To every format, old engine and old SDK, that is just another version. Only what users type and read is translated. |
+
+A removed version's workflows may still wait, so the registry remembers the last 200 names. That also tells a version that is back from a new one, and a repeated move from a misspelt one.
+
+## When a workflow takes another version
+A new workflow, a round after a checkpoint and a restart's copy now have one rule: the dispatcher decides by the history just before the first call, and appends a note.
+
+A call's `next_version` stays, since the SDKs of 0.6.0 move by nothing else, but it is only a proposal. The table marks a workflow whose suspension names a version, and the dispatcher reads its round if a new workflow would get another.
+Emptying the table's version would have needed no mark, but the lists' copies would then miscount it. The mark isn't saved. So if a table is saved in just that moment and its dispatcher dies, the successor goes by the proposal.
+
+Suspending at every checkpoint would be exact, and would cost each a call. A run now suspends only if its call is over a second old, which is about as long as a change of the registry takes to reach a dispatcher.
+
+A copy is checked once it is in the log, since a handler replays nothing else. Checking the failed original would refuse code that has renamed the very step that failed. So a restart can't be refused for a misfit, and a copy whose version is gone reports that as its failure.
+A replay stops where it would first do anything, and skips inner steps. So a copy with a step in doubt that is later, or inside another, keeps its version unasked.
+
+| feature | what happens |
+| --- | --- |
+| trims, holds and erasures | The notes are part of the held history. The removed names go with a registry that is empty. |
+| restores | No workflow is given a paused version. |
+| upgrades | An engine of 0.6.0 shows a namesake's inner name, and forgets the removed names if it changes the registry. |
+| quotas | The dispatcher appends the notes and makes the checks. |
+| late attempts | A note has a condition for three tries. A round that has a note gets no other, so a move stands. |
+| slow disks, dead shards | Each shard has its own places for these jobs. |
+| many engines | Each reads the removed names with the registry, twice a second. After a takeover, each workflow that has yet to suspend and isn't on the current version costs one read. |
+
 ## The rules in detail, as of 0.6.0
 
 The SDKs have `register(..., version=, share=)`, `set_share`, `functions`, `move`, `move_all` and `unregister(..., version=, force=)`. `show` and lists give a workflow's `version`, and lists can filter by it.

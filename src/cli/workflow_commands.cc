@@ -150,6 +150,11 @@ Status act_on_all(const Arguments& arguments, Connection& connection, const std:
 }
 
 Status check(const Arguments& arguments, Connection& connection) {
+  // With a wrong prefix or version it would check none, and succeed. The move's dry run refuses those.
+  const auto rehearsed = connection.api(
+      {"POST", "/v1/workflows/move-all?dry_run=true&limit=1" + parameter("prefix", arguments.prefix) +
+                   parameter("version", arguments.version) + parameter("to", arguments.to)});
+  if (!rehearsed) return failure_of(rehearsed.error());
   uint64_t misfits = 0;
   const auto describe = [&](const json::View& row) -> Result<std::string> {
     const std::string id = row["id"].text();
@@ -235,6 +240,7 @@ Status list_rows(const Arguments& arguments, Connection& connection) {
 
 // A short list reads the tables itself, and no history. It also has the workflows that no table has.
 Status list(const Arguments& arguments, Connection& connection) {
+  if (const auto mistake = dispatcher::broken_prefix(arguments.prefix)) return Failure{*mistake};
   const dispatcher::Query query{.state = arguments.state};
   if (arguments.is_long || !arguments.version.empty() || !arguments.labels.empty() ||
       arguments.idle_seconds > 0 || arguments.limit != UINT64_MAX || query.wants_ended() ||

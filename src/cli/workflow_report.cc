@@ -85,7 +85,7 @@ std::string as_text(const Summary& summary, bool is_unserved, const std::vector<
   std::string out =
       text(escaped(id), summary.phase == Phase::kEnded ? " has ended" : text(" is ", summary.state()),
            summary.was_cancelled ? ", and was cancelled\n" : "\n");
-  const std::string& version = summary.traits.version;
+  const Bytes version = dispatcher::unqualified(summary.traits.version);
   if (is_unserved)
     out += text("no function serves it: none has its ", version.empty() ? "prefix" : "version",
                 ", or that one is paused\n");

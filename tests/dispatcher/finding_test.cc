@@ -58,6 +58,26 @@ TEST_F(Finding, UnfinishedOnesAreFoundByStateLabelAndIdleTimeAlsoInSavedTables) 
   EXPECT_THAT(find({.labels = {{"customer", "acme"}}}), ElementsAre("ship/stuck"));
 }
 
+TEST_F(Finding, AStepThatOnlyFailsAndPausesLeavesItsWorkflowIdle) {
+  start_many("ship/", 3);
+  await_acknowledgements();
+  const uint64_t began_ms = history("ship/0").front().time_ms;
+  const auto add = [&](const char* id, Bytes kind, Bytes data) {
+    append({.tag = id, .data = data, .id = text(kind, cluster.state().tail().value)});
+  };
+  for (int count = 0; count < 3; ++count) {
+    cluster.run_for(10s);
+    add("ship/1", dispatcher::kSuspendPrefix, R"({"step":"step/a","limit":"dhl"})");
+    for (const char* id : {"ship/0", "ship/1", "ship/2"}) {
+      add(id, dispatcher::kClaimPrefix, R"({"step":"step/a","run":"1"})");
+      add(id, dispatcher::kSuspendPrefix, R"({"until":1,"step":"step/a","failure":{"error":"down"}})");
+    }
+  }
+  add("ship/1", dispatcher::kSuspendPrefix, R"({"step":"step/a","limit":"dhl"})");
+  add("ship/2", dispatcher::kSuspendPrefix, R"({"step":"step/b","limit":"dhl"})");
+  EXPECT_THAT(find({.idle_since_ms = began_ms + 15'000}), ElementsAre("ship/0", "ship/1"));
+}
+
 TEST_F(Finding, ThoseWhoseNotesWereTrimmedAreFoundBeforeDuringAndAfterADispatchersCensus) {
   start_many("ship/", 9, {.signals = 1, .traits = acme});
   await_acknowledgements();

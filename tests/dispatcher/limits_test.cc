@@ -102,6 +102,38 @@ TEST_F(Limited, RatesHoldAcrossDispatchers) {
   EXPECT_EQ(most_within(9s, "slow"), 1);
 }
 
+TEST_F(Limited, CallsThatAColdStartHoldsUpDontBeginTogether) {
+  options.functions[0].timeout = 20s;
+  begin({{"ship/", "dhl", 0, 10}});
+  on_step = [&](const std::string& /*id*/) { admissions["steps"].push_back(now()); };
+  start_many("ship/", 120, {.limit = "dhl", .step = 10ms});
+  cluster.run_for(3s);
+  frozen_until = now() + 5s;
+  ASSERT_TRUE(await_ends(120, 30s));
+  EXPECT_LE(most_within(1s, "steps"), 25);
+}
+
+TEST_F(Limited, WorkflowsThatAreAlwaysSlowToBeginGetOnUnderARate) {
+  options.functions[0].timeout = 20s;
+  begin({{"ship/", "dhl", 0, 10}});
+  start_many("ship/", 10, {.work = 3s, .limit = "dhl", .step = 10ms});
+  EXPECT_TRUE(await_ends(10, 15s));
+}
+
+TEST_F(Limited, OpenCallsCountUnderTheLimitOfAnotherPrefixThatTakesThemOver) {
+  options.functions[0].timeout = 30s;
+  const dispatcher::Limit wide{"ship/", "dhl", 3};
+  const dispatcher::Limit narrow{"ship/express/", "dhl", 3};
+  begin({wide});
+  start_many("ship/express/", 12, {.limit = "dhl", .step = 10s});
+  for (const auto& next : {std::vector{wide, narrow}, {wide}, {}, {narrow}}) {
+    cluster.run_for(limits.empty() ? 1s : 11s);
+    change(next);
+  }
+  ASSERT_TRUE(await_ends(12, 60s));
+  EXPECT_EQ(most_admitted["dhl"], 3);
+}
+
 TEST_F(Limited, EachKeyHasTheLimitToItselfAndLeavesNothingBehind) {
   begin({{"", "customer", 1, 5}, {"", "customer/large", 3}});
   for (int customer = 0; customer < 200; ++customer)

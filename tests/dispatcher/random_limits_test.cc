@@ -14,7 +14,7 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kLongestStep = 7s;
 constexpr Duration kTimeout = 30s;
 
-enum class Trouble { kFreezes, kRestarts, kAll };
+enum class Trouble { kFreezes, kRestarts, kAll, kOtherPrefixes };
 enum class Load { kFull, kWithLoans };
 
 class LimitedRun {
@@ -105,11 +105,19 @@ class LimitedRun {
   void disturb() {
     disturb_at_ = now() + (rig_.borrows ? 30s : any_scale(random_, 500ms, 10s));
     if (rig_.borrows) flood();
+    if (trouble_ == Trouble::kOtherPrefixes) return change_prefix();
     if (rig_.borrows && trouble_ == Trouble::kAll && random_.chance(0.4)) return;
     const bool freezes = trouble_ == Trouble::kFreezes || (trouble_ == Trouble::kAll && random_.chance(0.4));
     if (freezes) return freeze(random_.below(rig_.dispatchers.size()));
     if (random_.chance(0.7)) return restart(pick(random_, rig_.dispatchers));
     for (DispatcherProcess& process : rig_.dispatchers) restart(process);
+  }
+
+  // Each dispatcher learns of it at another time.
+  void change_prefix() {
+    rig_.limits = {{one_of<std::string>(random_, {"", "sh", "ship/"}), "dhl", places_}};
+    for (DispatcherProcess& process : rig_.dispatchers)
+      after(random_.between(0s, 500ms), [&process] { process.take_functions(); });
   }
 
   void flood() {
@@ -159,6 +167,10 @@ void run_seeds(Seeds usual, Trouble trouble, Load load = Load::kFull) {
 TEST(RandomLimits, HoldWhileDispatchersFreeze) { run_seeds({1, 8}, Trouble::kFreezes); }
 TEST(RandomLimits, HoldWhileDispatchersRestart) { run_seeds({1, 8}, Trouble::kRestarts); }
 TEST(RandomLimits, HoldForDroppedStepsAndLostAnswersToo) { run_seeds({1, 12}, Trouble::kAll); }
+TEST(RandomLimits, HoldWhileTheirPrefixChanges) { run_seeds({1, 8}, Trouble::kOtherPrefixes); }
+TEST(RandomLoans, HoldWhileTheirPrefixChanges) {
+  run_seeds({1, 4}, Trouble::kOtherPrefixes, Load::kWithLoans);
+}
 TEST(RandomLoans, HoldWhileDispatchersFreeze) { run_seeds({1, 4}, Trouble::kFreezes, Load::kWithLoans); }
 TEST(RandomLoans, HoldWhileDispatchersRestart) { run_seeds({1, 6}, Trouble::kRestarts, Load::kWithLoans); }
 TEST(RandomLoans, HoldForDroppedStepsAndLostAnswersToo) {

@@ -312,6 +312,12 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
     given.source = is_marked && given.kind != Kind::kRefused ? Source::kHandler : Source::kUnmarked;
     respond(std::move(given));
   };
+  if (call.is_check) {
+    if (!misfit) return;
+    const std::string why = misfit(call);
+    return answer(
+        {.kind = why.empty() ? Kind::kDone : Kind::kFailed, .error = why, .is_unfit = !why.empty()});
+  }
   calls[id].push_back(cluster.world().now());
   if (before_call) before_call(call);
   Fate drawn = fate(id);
@@ -325,7 +331,8 @@ void Rig::serve(const dispatcher::Call& call, const std::function<void(dispatche
     cluster.world().scheduler().after(gateways_patience, std::bind_front(respond, gateways_answer));
     drawn = Fate::kRuns;
   }
-  cluster.world().scheduler().after(drawn == Fate::kRuns ? plans_[id].work : 100us, [=, this] {
+  const Duration frozen = std::max(frozen_until, cluster.world().now()) - cluster.world().now();
+  cluster.world().scheduler().after(frozen + (drawn == Fate::kRuns ? plans_[id].work : 100us), [=, this] {
     if (drawn == Fate::kRuns) run(id, call, answer);
     if (drawn == Fate::kRunsUnanswered) run(id, call, [](const dispatcher::Answer& /*lost*/) {});
     if (drawn == Fate::kRunsOnlyAlone) answer({Kind::kSuspect});

@@ -59,6 +59,7 @@ class DispatcherProcess final : dispatcher::Caller {
   // As on SIGTERM.
   void stop() { stopping_ = true; }
   Host& host() { return host_; }
+  dispatcher::Checks& checks() { return dispatcher_->checks(); }
   double metric(Bytes name) const;
   // Among those that are alone, a group counts as one.
   size_t open_calls(Bytes prefix, bool only_alone = false) const;
@@ -148,9 +149,12 @@ class Rig {
   std::function<Fate(const std::string& id)> fate = [](const std::string& /*id*/) { return Fate::kRuns; };
   std::function<void(const dispatcher::Call&)> before_call;  // Before its fate is drawn.
   std::function<void(const dispatcher::Call&, Fate)> on_call;
+  // What a check says. Without it, checks get no answer.
+  std::function<std::string(const dispatcher::Call&)> misfit;
   std::function<std::string()> error = [] { return "out of paper"; };
   dispatcher::Answer gateways_answer{.error = "HTTP 500", .source = dispatcher::Answer::Source::kUnmarked};
   Duration gateways_patience = 1s;
+  Time frozen_until{};           // Calls queue up meanwhile.
   bool has_old_handler = false;  // As those of 0.5.0, it marks few of its answers.
   bool borrows = false;          // It uses loans, for the steps that are claimed. Those of 0.5.0 don't.
   std::map<std::string, std::vector<Time>> calls;

@@ -129,15 +129,78 @@ class Versions(unittest.TestCase):
         self.assertEqual(self.listed(prefix)["4"], (100, 1))
         self.assertEqual(self.shop.finish(id), [1, 2, 3, 3, 4])
 
-    def test_a_restarts_copy_has_its_version(self):
+    def test_a_checkpoint_takes_the_version_of_its_own_time(self):
+        for old in 1, 2:
+            self.shop.deploy(prefix := f"{self.prefix('slow')}{old}/", old)
+            workflow.start(self.client, id := prefix + "a")
+            eventually("its run is under way", lambda id=id: self.shop.books(id))
+            self.shop.deploy(prefix, 3)
+            self.client.append(f"gate/{id}", "", hold=True)
+            self.assertEqual(workflow.result(self.client, id, timeout=PATIENCE_S), 3)
+
+    def test_a_restarts_copy_takes_the_current_version_if_that_fits(self):
+        for release in 3, 4:
+            self.shop.deploy(prefix := f"{self.prefix('alike')}{release}/", 2)
+            self.begin(id := prefix + "a", 2)
+            self.assertRaises(workflow.TerminalError, self.shop.finish, id)
+            self.shop.deploy(prefix, release)
+            workflow.unregister(self.client, prefix, version="2")
+            copy = workflow.restart(self.client, id)
+            self.assertEqual(workflow.result(self.client, copy, timeout=PATIENCE_S), release)
+            self.assertEqual(self.shop.books(copy), [f"ship {release}"])
+
+    def test_a_restarts_copy_keeps_its_version_otherwise(self):
         self.shop.deploy(prefix := self.prefix("alike"), 1)
         self.begin(id := prefix + "a", 2)
         self.shop.deploy(prefix, 2)
         workflow.move_all(self.client, prefix, version="1", to="2")
         self.assertRaises(workflow.TerminalError, self.shop.finish, id)
-        self.shop.deploy(prefix, 3)
+        workflow.register(self.client, prefix, "http://127.0.0.1:1/", version="3")
         copy = workflow.restart(self.client, id)
         self.assertEqual(self.shop.reaches(copy, "failed").version, "2")
+
+    def test_a_moved_workflow_passes_no_wait_by(self):
+        for old, new in (1, 4), (2, 3):
+            self.shop.deploy(prefix := f"{self.prefix('approved')}{old}/", old)
+            self.begin(id := prefix + "a")
+            self.shop.deploy(prefix, new)
+            self.assertTrue(workflow.move(self.client, id, str(new)))
+            self.assertIn("has waited for 'go'", self.shop.reaches(id, "retrying").error)
+            self.assertTrue(workflow.move(self.client, id, str(old)))
+            self.assertEqual(self.shop.finish(id), old)
+            self.assertEqual(self.shop.books(id), ["ask", f"pay {old}"])
+
+    def test_nested_prefixes_may_give_their_versions_the_same_names(self):
+        self.shop.deploy(shorter := self.prefix("alike"), 1)
+        self.begin(old := f"{shorter}express/old")
+        workflow.register(self.client, longer := f"{shorter}express/", self.shop.url(3), version="1")
+        self.assertEqual(self.begin(new := longer + "new"), "1")
+        self.assertEqual([self.listed(shorter), self.listed(longer)], [{"1": (100, 1)}] * 2)
+        self.shop.deploy(shorter, 2)
+        workflow.register(self.client, longer, self.shop.url(4), version="2")
+        self.do("workflows", "check", shorter, "--to", "2", "--timeout", "100")
+        self.assertEqual(workflow.move_all(self.client, shorter, version="1", to="2"), [new, old])
+        workflow.unregister(self.client, longer, version="1")
+        self.assertEqual([self.shop.finish(old), self.shop.finish(new)], [2, 4])
+
+    def test_a_wrong_prefix_or_version_is_refused_and_matches_not_just_nothing(self):
+        self.shop.deploy(prefix := self.prefix("alike"), 1)
+        self.shop.deploy(prefix, 2)
+        for words, text in (
+            (["list", prefix + "*"], "leave the * out"),
+            (["cancel", "--prefix", prefix + "*"], "leave the * out"),
+            (["check", prefix + "*", "--to", "2"], "leave the * out"),
+            (["check", prefix.upper(), "--to", "2"], "has that version"),
+            (["check", prefix, "--to", "v2"], "has that version"),
+            (["check", prefix, "--from", "v1", "--to", "2"], "has the version v1"),
+            (["move", prefix, "--from", "v1", "--to", "2"], "has the version v1"),
+        ):
+            command = [METALOG, "workflows", *words, "--dir", self.shop.cluster.dir, "--timeout", "100"]
+            done = subprocess.run(command, capture_output=True, text=True)
+            self.assertNotEqual(done.returncode, 0, words)
+            self.assertIn(text, done.stderr)
+        workflow.unregister(self.client, prefix, version="1")
+        self.assertEqual(workflow.move_all(self.client, prefix, version="1", to="2"), [])
 
     def test_a_version_goes_only_without_a_share_and_workflows_or_by_force(self):
         self.shop.deploy(prefix := self.prefix("alike"), 1)

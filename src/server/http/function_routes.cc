@@ -41,16 +41,16 @@ Response answer_with_counts(const dispatcher::Options& file, const Registry& reg
     const auto versions = registry.versions.find(function.prefix);
     const bool has_versions = versions != registry.versions.end();
     const std::string version(dispatcher::or_none(function.version));
-    list +=
-        text(list.empty() ? "" : ",", R"({"prefix":)", json::quoted(function.prefix), R"(,"url":)",
-             json::quoted(function.url), R"(,"concurrency":)", function.concurrency, R"(,"call_timeout":)",
-             function.timeout / 1.0s, R"(,"state":")", state, R"(","version":)",
-             has_versions || state == "removed" ? json::quoted(version) : "null", R"(,"share":)",
-             has_versions ? text(versions->second.share_of(function.version)) : "null", R"(,"workflows":)",
-             counts && (covers_versions(registry, function.prefix) || state == "removed")
-                 ? text((*counts)[{function.prefix, version}])
-                 : "null",
-             '}');
+    list += text(list.empty() ? "" : ",", R"({"prefix":)", json::quoted(function.prefix), R"(,"url":)",
+                 json::quoted(function.url), R"(,"concurrency":)", function.concurrency,
+                 R"(,"call_timeout":)", function.timeout / 1.0s, R"(,"state":")", state, R"(","version":)",
+                 has_versions || state == "removed" ? json::quoted(dispatcher::unqualified(version)) : "null",
+                 R"(,"share":)", has_versions ? text(versions->second.share_of(function.version)) : "null",
+                 R"(,"workflows":)",
+                 counts && (covers_versions(registry, function.prefix) || state == "removed")
+                     ? text((*counts)[{function.prefix, version}])
+                     : "null",
+                 '}');
     if (counts) counts->erase({function.prefix, version});
   };
   for (const Function& function : file.functions)
@@ -119,7 +119,7 @@ std::string take_prefix(const ServerOptions& options, QueryString& query, bool m
   std::string prefix = query.take("prefix").value_or("");
   if (const auto broken = prefix.empty() ? std::nullopt : broken_tag_limit(prefix))
     query.fail(broken->message);
-  if (prefix.ends_with('*')) query.fail("a prefix is plain text, so leave the * out");
+  if (const auto mistake = dispatcher::broken_prefix(prefix)) query.fail(*mistake);
   if (!may_be_configured && std::ranges::count(options.dispatcher.functions, prefix, &Function::prefix) > 0)
     query.fail("the configuration file has a function with this prefix: change it there");
   return prefix;
@@ -208,17 +208,17 @@ void remove_function(const ServerOptions& options, WorkflowFinder& finder, Excha
   const auto done = exchange.answer([&options, log](const Registry& registry) {
     return answer_with_functions(options.dispatcher, registry);
   });
-  const auto remove = [=](const client::Reply<Counts>& counts) {
-    const auto change = [=](Registry& registry) -> Refusal {
+  const auto remove = [=, &options](const client::Reply<Counts>& counts) {
+    const auto change = [=, &options](Registry& registry) -> Refusal {
       const bool has_versions = registry.versions.contains(prefix);
       if (!covers_versions(registry, prefix) || !(has_versions || registry.functions.contains(prefix)))
-        return remove_version(registry, prefix, version);
+        return remove_version(options.dispatcher, registry, prefix, version);
       if (version == kNoVersion && !registry.functions.contains(prefix))
         return client::Error{.code = ErrorCode::kInvalid,
                              .message = "only versions are registered for this prefix: name one"};
       if (!counts) return counts.error();
-      const auto count = counts->find({prefix, version});
-      if (count == counts->end()) return remove_version(registry, prefix, version);
+      const auto count = counts->find({prefix, version_of_prefix(registry, prefix, version)});
+      if (count == counts->end()) return remove_version(options.dispatcher, registry, prefix, version);
       return client::Error{.code = ErrorCode::kInvalid,
                            .message = text("this version has unfinished workflows (", count->second,
                                            "): wait for them, move them, or force it")};

@@ -116,6 +116,7 @@ void list_schedules(const ServerOptions& options, const std::shared_ptr<Workflow
       .wants_schedules = true,
       .limit = kMostRows,
       .cursor = exchange.query.take("cursor").value_or("")};
+  if (const auto mistake = dispatcher::broken_prefix(query.prefix)) exchange.query.fail(*mistake);
   const auto log = begin_log(options, exchange);
   if (!log) return;
   const client::Callback<std::string> done = exchange.answer([](const std::string& body) {

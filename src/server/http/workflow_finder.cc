@@ -3,6 +3,7 @@
 #include "common/security/token.h"
 #include "server/workflows/roster/roster.h"
 #include "server/workflows/roster/routing.h"
+#include "server/workflows/roster/version_changes.h"
 
 namespace metalog::http {
 namespace {
@@ -70,7 +71,30 @@ void WorkflowFinder::search(const Exchange& exchange, dispatcher::Query query,
     if (!query.routing->has_version(query.prefix, query.move_to))
       return done(client::Error{.code = ErrorCode::kInvalid,
                                 .message = "no function for this prefix has that version"});
-    search(static_cast<uint32_t>(tenant), query, timeout, done);
+    const std::string& from = query.version;
+    const bool is_known = from.empty() || from == dispatcher::kNoVersion || !query.cursor.empty() ||
+                          query.routing->has_version(query.prefix, from) ||
+                          was_removed(*registry, query.prefix, from);
+    is_known ? search(static_cast<uint32_t>(tenant), query, timeout, done)
+             : search_if_any_has_version(static_cast<uint32_t>(tenant), query, timeout, done);
+  });
+}
+
+// A misspelt version would match nothing, and its move would seem to have succeeded.
+void WorkflowFinder::search_if_any_has_version(uint32_t tenant, const dispatcher::Query& query,
+                                               client::Milliseconds timeout,
+                                               const client::Callback<dispatcher::Candidates>& done) {
+  const dispatcher::Query any{.prefix = query.prefix,
+                              .version = query.version,
+                              .readable = query.readable,
+                              .wants_self_run = false,
+                              .limit = 1};
+  search(tenant, any, timeout / 2, [=, this](const client::Reply<dispatcher::Candidates>& found) {
+    if (!found) return done(found);
+    if (!found->found.empty() || !found->cursor.empty()) return search(tenant, query, timeout / 2, done);
+    done(client::Error{
+        .code = ErrorCode::kInvalid,
+        .message = "no function or workflow with this prefix has the version " + query.version});
   });
 }
 

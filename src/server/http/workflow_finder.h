@@ -41,6 +41,9 @@ class WorkflowFinder {
 
   void search(uint32_t tenant, dispatcher::Query query, client::Milliseconds timeout,
               const client::Callback<dispatcher::Candidates>& done);
+  void search_if_any_has_version(uint32_t tenant, const dispatcher::Query& query,
+                                 client::Milliseconds timeout,
+                                 const client::Callback<dispatcher::Candidates>& done);
   void read_registry(const client::Callback<dispatcher::Registry>& done);
   std::shared_ptr<const dispatcher::Routing> routing_by(const dispatcher::Registry& registry) const;
   Open& begin_request();

@@ -54,6 +54,7 @@ dispatcher::Query take_query(QueryString& given) {
                           .labels = take_labels(given).labels,
                           .version = take_version(given, "version"),
                           .cursor = given.take("cursor").value_or("")};
+  if (const auto mistake = dispatcher::broken_prefix(query.prefix)) given.fail(*mistake);
   if (const auto idle = given.take_seconds("idle_for", kLongestIdleSeconds)) {
     query.idle_for_ms = idle->count();
     query.idle_since_ms = unix_time_ms() - query.idle_for_ms;
@@ -156,9 +157,9 @@ void move_all(WorkflowFinder& finder, Exchange& exchange) {
   query.wants_self_run = false;
   query.move_to = take_version(exchange.query, "to");
   if (query.move_to.empty()) exchange.query.fail("the parameter to must name a version");
-  const auto action = [version = query.move_to, passed = exchange.take_since()](
-                          dispatcher::Log& log, const Summary& row, const auto& done) {
-    dispatcher::move_workflow(log, {row.id, passed, row.last}, version, done);
+  const auto action = [passed = exchange.take_since()](dispatcher::Log& log, const Summary& row,
+                                                       const auto& done) {
+    dispatcher::move_workflow(log, {row.id, passed, row.last}, row.traits.version, done);
   };
   act_on_all(finder, exchange, query, BulkAction::kNone, action);
 }

@@ -1,5 +1,6 @@
 // Serves every release of some workflows, each at the path /N, on the socket that is its input.
 import { createServer } from "node:http";
+import { setTimeout } from "node:timers/promises";
 
 import { Client, workflow } from "metalog";
 
@@ -46,6 +47,25 @@ function workflowsOf(release) {
 
     async "shop/limited/"(context) {
       for (const what of ["label", "pickup"]) await book(context, what, what, { limit: "dhl" });
+    },
+
+    /** From the third release on, it needs no approval. */
+    async "shop/approved/"(context) {
+      await book(context, "ask", "ask");
+      if (release <= 2) await context.waitFor("go");
+      await book(context, "pay", `pay ${release}`);
+      return release;
+    },
+
+    /** It gives the release of the round that follows a long step. */
+    async "shop/slow/"(context, isLater) {
+      if (isLater) return release;
+      await book(context, "open", "open");
+      await context.step("linger", async () => {
+        await client.read(`gate/${context.id}`, { waitMs: 600e3 });
+        await setTimeout(2000);
+      });
+      return new workflow.Checkpoint(true);
     },
 
     /** It lists the release of each of its rounds. */

@@ -1,5 +1,6 @@
 """Serves every release of the workflows in releases.js, each at the path /N, on its input socket."""
 
+import asyncio
 import logging
 import socket
 from functools import cache
@@ -51,7 +52,25 @@ def handler(release):
         for what in "label", "pickup":
             await book(context, what, what, limit="dhl")
 
-    functions = renamed, alike, patched, ledger, limited
+    async def approved(context, _):
+        await book(context, "ask", "ask")
+        if release <= 2:
+            await context.wait_for("go")
+        await book(context, "pay", f"pay {release}")
+        return release
+
+    async def slow(context, is_later):
+        async def linger(_):
+            await client.read(f"gate/{context.id}", wait=600)
+            await asyncio.sleep(2)
+
+        if is_later:
+            return release
+        await book(context, "open", "open")
+        await context.step("linger", linger)
+        return workflow.Checkpoint(True)
+
+    functions = renamed, alike, patched, ledger, limited, approved, slow
     return workflow.asgi_app(client, {f"shop/{it.__name__}/": it for it in functions})
 
 

@@ -10,6 +10,9 @@
 
 namespace metalog::dispatcher {
 
+// Whether an ID can have both prefixes.
+constexpr bool are_nested(Bytes a, Bytes b) { return a.starts_with(b) || b.starts_with(a); }
+
 struct Function {
   bool operator==(const Function&) const = default;
   // No other function has it.
@@ -22,7 +25,7 @@ struct Function {
   size_t concurrency = 0;                      // Calls at once, from all dispatchers together.
   Duration timeout{};
   bool is_paused = false;  // Its workflows wait, even if another function has a shorter prefix of theirs.
-  std::string version;     // Empty if it has none.
+  std::string version;     // As histories have it. Empty if it has none.
   uint32_t share = 0;      // A version gets so many in a hundred of its prefix's new workflows.
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/base/json_view.h"
 #include "server/workflows/history/notes.h"
+#include "server/workflows/limits/revocation.h"
 
 namespace metalog::dispatcher {
 namespace {
@@ -21,6 +22,8 @@ constexpr Duration kTimeToSetALimit = 10s;
 constexpr Duration kOrphanPeriod = 100ms;
 // A million timers may be due together, and notes and answers must be served meanwhile.
 constexpr size_t kTimersInATurn = 256;
+// Those that end or move before their next turn are never taken out.
+constexpr size_t kMostLate = 100'000;
 
 }  // namespace
 
@@ -91,6 +94,12 @@ void Calls::drop_unused_routes() {
 
 void Calls::set_limits(const std::vector<Limit>& limits) {
   limits_.set(limits);
+  for (auto& [name, route] : routes_) {
+    for (auto& [number, open] : route.open) {
+      if (open.permit) limits_.follow(*open.permit, open.target.id);
+      for (const auto& loan : open.loans) limits_.follow(*loan);
+    }
+  }
   route_again();
 }
 
@@ -239,6 +248,7 @@ void Calls::close_finished_calls() {
           partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
       if (has_ended) open.over_since = std::min(open.over_since, now);
       if (!open.is_lingering && now >= open.lingers_from) open.is_lingering = route.line.begin_lingering(now);
+      if (now >= open.late_from) revoke_if_late(route, open);
       if (open.doubtful) continue;
       if (open.runner ? !errands_.await(*open.runner) : has_runner) {
         astray.push_back(number);
@@ -256,21 +266,41 @@ void Calls::close_finished_calls() {
   }
 }
 
-// A note ends a failing workflow's backoff, but only an operator takes it out of the queue of retries.
+// Calls that a cold start has held up would all begin their steps together.
+void Calls::revoke_if_late(Route& route, Open& open) {
+  open.late_from = kNever;
+  const auto done = [this, name = route.name, number = open.call.number,
+                     id = open.target.id](Beginning found) {
+    if (found == Beginning::kRevoked && late_.size() == kMostLate) late_.clear();
+    if (found == Beginning::kRevoked) late_.insert(id);
+    const auto known = routes_.find(name);
+    if (found == Beginning::kUnknown && known != routes_.end() && known->second.open.contains(number))
+      known->second.open.at(number).late_from = context_.now();
+  };
+  revoke_unless_begun(context_, open.target.id, open.call.admitted, open.call.time_ms + 1, done);
+}
+
 void Calls::enqueue(Partition& partition, Table::Handle handle, Queue cause, uint64_t start) {
   Table& table = partition.table();
-  Workflow& workflow = table.at(handle);
+  const Workflow& workflow = table.at(handle);
   if (is_schedule(workflow.id())) return scheduler_.wake(workflow.id());
+  if (workflow.activity == Activity::kIdle &&
+      (needs_version(table, handle) || pins_.may_change(table, handle)) &&
+      routed_.contains(routing_.function_for(workflow.id(), routing_.draw(workflow.id()))))
+    return pins_.add(partition, handle, cause, start);
+  if (workflow.activity != Activity::kPinning) enqueue_pinned(partition, handle, cause);
+}
+
+// A note ends a failing workflow's backoff, but only an operator takes it out of the queue of retries.
+void Calls::enqueue_pinned(Partition& partition, Table::Handle handle, Queue cause) {
+  Table& table = partition.table();
+  Workflow& workflow = table.at(handle);
   const bool is_suspect = cause == Queue::kAdmitted && has_suspects(workflow.queue);
   const Queue queue = is_suspect                                        ? workflow.queue
                       : workflow.failures > 0 && cause != Queue::kAsked ? Queue::kRetries
                                                                         : cause;
   const bool moves_up = workflow.activity == Activity::kQueued && workflow.queue != queue &&
                         workflow.queue != Queue::kAsked && (queue == Queue::kAsked || queue == Queue::kWoken);
-  if (workflow.activity == Activity::kIdle && needs_version(table, handle) &&
-      routed_.contains(routing_.function_for(workflow.id(), routing_.draw(workflow.id()))))
-    return pins_.add(partition, handle, start);
-  if (workflow.activity == Activity::kPinning) return;
   Route* route = route_for(table, handle);
   if (route == nullptr) return void(++unrouted_);
   CallLine& line = route->line;
@@ -432,6 +462,10 @@ void Calls::start(Route& route, const CallLine::Queued& queued) {
     loans_ += open.loans.size();
   }
   open.call.id = {};
+  // A workflow whose runs are always that slow must still get on, so it loses no two turns in a row.
+  if (const auto time = open.permit ? open.permit->time_to_begin() : std::nullopt;
+      time && late_.erase(open.target.id) == 0)
+    open.late_from = context_.now() + *time;
   if (queued.queue == Queue::kSpareSuspects && (workflow.failures + 1U) % kCallsForOneAlone != 0)
     open.lingers_from = context_.now() + kTimeBeforeLingering;
   send(route, route.open.emplace_hint(route.open.end(), number, std::move(open))->second);
@@ -489,7 +523,8 @@ std::vector<FunctionMetrics> Calls::describe_functions() const {
     health.gauge("metalog_function_calls_in_flight", "Those that await their answer.", route.open.size());
     health.gauge("metalog_function_backlog", "Workflows that wait for it to have room.",
                  route.line.backlog());
-    functions.push_back({route.function->prefix, route.function->version, std::move(health.metrics)});
+    functions.push_back({route.function->prefix, std::string(unqualified(route.function->version)),
+                         std::move(health.metrics)});
   }
   return functions;
 }

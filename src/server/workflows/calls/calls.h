@@ -36,6 +36,8 @@ class Calls {
   // The dispatchers have changed, and one may have left calls open.
   void look_for_orphans() { limits_.read_lost_places(); }
   Limits& limits() { return limits_; }
+  Checks& checks() { return checks_; }
+  bool has_open() const { return !deadlines_.empty() || limits_.has_unpaid_loans(); }
   // Gives the call the function with this name. False if that doesn't serve its workflow's ID, or is paused.
   bool address(Call& call, const std::string& name) const;
   // The longest of the functions that the workflow may have, or else of all.
@@ -72,6 +74,7 @@ class Calls {
     std::optional<Correspondent> runner;  // If it is an errand.
     Call call;                            // Without its ID.
     Time over_since = kNever;             // The log has shown that its run is over.
+    Time late_from = kNever;              // Under a rate, its steps must have begun by then.
     Time lingers_from = kNever;
     bool is_lingering = false;
     std::optional<Answer> doubtful;  // Then no other answer will come.
@@ -105,10 +108,14 @@ class Calls {
   void drop_unused_routes();
   void route_again();
   void enqueue(Partition& partition, Table::Handle handle, Queue cause, uint64_t start = 0);
+  // The same, once its version is certain.
+  void enqueue_pinned(Partition& partition, Table::Handle handle, Queue cause);
+  void on_stranded(Partition& partition, Table::Handle handle, const std::string& why);
   void enqueue_if_admitted(Partition& partition, Table::Handle handle);
   void warn_if_limit_stays_unset(Limits::Waiter waiter);
   void note_end_of_run(Table& table, Table::Handle handle, const client::Record& note);
   void close_finished_calls();
+  void revoke_if_late(Route& route, Open& open);
   void fire_timers();
   void fire_wall_timers();
   void start(Route& route, const CallLine::Queued& queued);
@@ -136,6 +143,8 @@ class Calls {
   std::optional<Table::Handle> find(const Target& target, Activity activity) const;
   // For an answer that no note bears out.
   void check_history(const Target& target, Answer::Kind answer);
+  // For a workflow that is kAnswered, though no function has reported a failure.
+  void fail(const Target& target, const std::string& error);
   // Sets the workflow's backoff. Returns its count of failures if this one is to be recorded.
   std::optional<uint16_t> count_failure(const Target& target, const Answer& answer, bool may_record);
 
@@ -147,15 +156,19 @@ class Calls {
   Limits limits_;
   Scheduler scheduler_{context_};
   Routing routing_;
-  Pins pins_{context_, partitions_, routing_, [this](Partition& partition, Table::Handle handle) {
-               enqueue(partition, handle, Queue::kWoken);
-             }};
+  Checks checks_{context_, *this};
+  Pins pins_{context_,
+             partitions_,
+             routing_,
+             checks_,
+             {std::bind_front(&Calls::enqueue_pinned, this), std::bind_front(&Calls::on_stranded, this)}};
   std::map<std::string, Route> routes_;       // By name.
   std::map<const Function*, Route*> routed_;  // By the routing's functions, unless they are paused.
   std::map<Deadline, Route*> deadlines_;      // Of the open calls.
   std::map<Limits::Waiter, std::pair<CallLine*, Queue>>
       asking_;                            // Each keeps a place while it asks for a permit.
   std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.
+  std::set<std::string> late_;            // Their last calls have lost their turns under a rate.
   size_t seats_ = 1;
   bool may_call_ = false;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.

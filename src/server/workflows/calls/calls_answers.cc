@@ -268,15 +268,25 @@ void Calls::check_history(const Target& target, Answer::Kind answer) {
     Partition& partition = *partitions_[target.shard];
     if (standing && standing->state != Standing::State::kLive) return partition.lose(*handle);
     if (!standing) context_.note_error(standing.error());
-    const Answer failure{
-        .error = answer == Answer::Kind::kGone
-                     ? "the function can't find the workflow's history: does its client use this cluster?"
-                     : "the function answered with success, but neither suspended nor ended the workflow"};
     ++failures_;
     if (Route* route = route_for(partition.table(), *handle)) ++route->failures;
-    if (const auto attempt = count_failure(target, failure, true))
-      record_failure(context_, target.id, failure, *attempt, [] {});
+    fail(target, answer == Answer::Kind::kGone
+                     ? "the function can't find the workflow's history: does its client use this cluster?"
+                     : "the function answered with success, but neither suspended nor ended the workflow");
   });
+}
+
+// It is retried as after a failed call, so it also goes on once a later version fits.
+void Calls::on_stranded(Partition& partition, Table::Handle handle, const std::string& why) {
+  const Workflow& workflow = partition.table().at(handle);
+  partition.table().set_activity(handle, Activity::kAnswered);
+  fail({partition.shard(), workflow.call, std::string(workflow.id())}, why);
+}
+
+void Calls::fail(const Target& target, const std::string& error) {
+  const Answer failure{.error = error};
+  if (const auto attempt = count_failure(target, failure, true))
+    record_failure(context_, target.id, failure, *attempt, [] {});
 }
 
 // A run replays its whole history, so a long row of failures is recorded ever more seldom.

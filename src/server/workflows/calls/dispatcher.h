@@ -2,7 +2,7 @@
 // remember is in the log, so any other can take its work over. See docs/protocol/dispatcher.md.
 #pragma once
 
-#include "server/workflows/calls/checks.h"
+#include "server/workflows/calls/calls.h"
 #include "server/workflows/calls/trim_sweep.h"
 #include "server/workflows/limits/orphan_search.h"
 #include "server/workflows/limits/pace_sweep.h"
@@ -32,7 +32,9 @@ class Dispatcher final : Partition::Listener {
   // For a sandbox, which has one dispatcher. It skips from timer to timer, and only while no call is open or
   // due.
   objects::Task<objects::Done> advance(uint64_t to_ms);
-  Checks& checks() { return checks_; }
+  Checks& checks() { return calls_.checks(); }
+  // Whether a function may be running for a call of this dispatcher's.
+  bool has_open_calls() const { return calls_.has_open(); }
   void describe(Health& health) const;
   std::vector<FunctionMetrics> describe_functions() const { return calls_.describe_functions(); }
 
@@ -78,7 +80,6 @@ class Dispatcher final : Partition::Listener {
                errands_,
                [this](const std::string& name, Pool& pool) { roster_->introduce(name, pool); },
                [this](const std::string& name, uint64_t boot) { return roster_->is_alive(name, boot); }};
-  Checks checks_{context_, calls_};
   OrphanSearch orphan_search_{
       context_,
       partitions_,

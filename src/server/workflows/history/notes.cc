@@ -65,6 +65,7 @@ Suspension Suspension::parse(Bytes data) {
   json::View limit;
   json::View places;
   json::View version;
+  bool has_failure = false;
   const bool sound =
       json::View::of(data).for_each_member([&](const json::View& name, const json::View& value) {
         if (name.spelling() == R"("until")") until = value;
@@ -72,12 +73,15 @@ Suspension Suspension::parse(Bytes data) {
         if (name.spelling() == R"("limit")") limit = value;
         if (name.spelling() == R"("places")") places = value;
         if (name.spelling() == R"("version")") version = value;
+        if (name.spelling() == R"("failure")") has_failure = value.is_object();
       });
   if (!sound) return {.until_ms = 0};
   return {until.exists() && !until.is_null() ? number_in(until, Workflow::kNoTime) : Workflow::kNoTime,
           until_wall.number() ? number_in(until_wall, Workflow::kNoTime) : Workflow::kNoTime,
-          limit.text().substr(0, kMaxTagBytes), std::max<uint16_t>(number_in(places, kMostPlaces), 1),
-          version_in(version)};
+          limit.text().substr(0, kMaxTagBytes),
+          std::max<uint16_t>(number_in(places, kMostPlaces), 1),
+          version_in(version),
+          has_failure};
 }
 
 FailedCall FailedCall::parse(Bytes data) {
@@ -200,13 +204,17 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
   }
   if (!handle || table.at(*handle).phase == Phase::kLost) return std::nullopt;
   Workflow& workflow = table.at(*handle);
+  const bool is_suspension = note.id.starts_with(kSuspendPrefix);
+  const Suspension suspension = is_suspension ? Suspension::parse(note.data) : Suspension();
   // Only the history shows whether a run has done anything, and a table may give candidates too many.
-  const bool leaves_limit = note.id.starts_with(kSuspendPrefix) && table.limit_wait(*handle) != nullptr &&
-                            LimitName::of(Suspension::parse(note.data).limit, table.hasher()).whole !=
-                                table.limit_wait(*handle)->name.whole;
-  const bool may_be_same_wait = note.id.starts_with(kSuspendPrefix) && !leaves_limit &&
+  const bool leaves_limit =
+      is_suspension && table.limit_wait(*handle) != nullptr &&
+      LimitName::of(suspension.limit, table.hasher()).whole != table.limit_wait(*handle)->name.whole;
+  const bool may_be_same_wait = is_suspension && !leaves_limit &&
                                 (workflow.phase != Phase::kWaiting || workflow.due_ms >= note.time_ms);
-  if (shows_activity(note.id) && !may_be_same_wait) workflow.active_s = note.time_ms / 1000;
+  // After its pause, a step that has failed waits for its limit again.
+  const bool may_only_fail = suspension.has_failure || (!suspension.limit.empty() && !leaves_limit);
+  if (shows_activity(note.id) && !may_be_same_wait && !may_only_fail) workflow.active_s = note.time_ms / 1000;
   // Whoever ends a workflow without its history can't know its parent.
   if (note.id == wire::kResultId && note.data == kLostResult) {
     make_lost(table, *handle);
@@ -216,9 +224,8 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     table.erase(*handle);
     return std::nullopt;
   }
-  if (note.id.starts_with(kSuspendPrefix)) {
+  if (is_suspension) {
     table.set_phase(*handle, Phase::kWaiting);
-    const Suspension suspension = Suspension::parse(note.data);
     table.set_timer(*handle, suspension.until_ms);
     table.set_wall_timer(*handle, suspension.until_wall_ms);
     table.set_limit_wait(*handle, std::nullopt);
@@ -226,6 +233,7 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
       table.set_limit_wait(*handle,
                            {{LimitName::of(suspension.limit, table.hasher()), note.seq, suspension.places}});
     if (!suspension.version.empty()) table.set_version(*handle, suspension.version);
+    table.set_handed_on(*handle, !suspension.version.empty());
     workflow.failures = 0;
     workflow.is_new = false;
   } else if (note.id.starts_with(kFailurePrefix)) {
@@ -233,7 +241,10 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
     table.set_phase(*handle, Phase::kRetrying);
     table.set_timer(*handle, retry_at_ms(note.time_ms, workflow.failures, note.seq));
   } else {
-    if (const std::string version = version_of(note); !version.empty()) table.set_version(*handle, version);
+    if (const std::string version = version_of(note); !version.empty()) {
+      table.set_version(*handle, version);
+      table.set_handed_on(*handle, false);
+    }
     make_running(table, *handle);
   }
   return handle;

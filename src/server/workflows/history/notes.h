@@ -41,6 +41,8 @@ inline constexpr Bytes kStepPrefix = "step/";
 // A run claims each call of a step, and closes the claim if that call fails.
 inline constexpr Bytes kClaimPrefix = "call/";
 inline constexpr Bytes kClaimEndPrefix = "called/";
+// In place of a claim of its own, a call under a step's shared claim names its place with this.
+inline constexpr Bytes kPlacedPrefix = "placed/";
 // An operator has checked the calls of its `steps` whose claims lie up to its `upto`.
 inline constexpr Bytes kAbandonPrefix = "abandon/";
 // The calls from `before` a time have lost their places under a limit.
@@ -66,7 +68,8 @@ struct Suspension {
   uint64_t until_wall_ms = Workflow::kNoTime;
   std::string limit;    // If any steps wait for one,
   uint16_t places = 0;  // and how many they are.
-  std::string version;  // If the history has another than the call had.
+  std::string version;  // If the history has another than the call had, or a new workflow may get another.
+  bool has_failure = false;  // A step pauses after one.
 };
 
 struct FailedCall {

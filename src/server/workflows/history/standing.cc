@@ -22,7 +22,9 @@ bool is_systems_note(Bytes id) {
 }
 
 // Users may append records of their own too.
-bool is_left_by_a_run(Bytes id) {
+bool is_left_by_a_run(const client::Record& record) {
+  const Bytes id = record.id;
+  if (id.starts_with(kSuspendPrefix) && json::View::of(record.data)["between_rounds"].exists()) return false;
   constexpr std::array<Bytes, 6> kPrefixes{kSuspendPrefix, kClaimPrefix, kStepPrefix,
                                            "start/",       "sleep/",     "deadline/"};
   return std::ranges::any_of(kPrefixes, [&](Bytes prefix) { return without_round(id).starts_with(prefix); });
@@ -46,9 +48,11 @@ class Search : public std::enable_shared_from_this<Search> {
       standing_.last = std::max(standing_.last, record.seq);
       take_child(record);
       standing_.has_run |=
-          record.tag == id_ ? is_left_by_a_run(record.id) : record.id.starts_with(wire::kSignalPrefix);
+          record.tag == id_ ? is_left_by_a_run(record) : record.id.starts_with(wire::kSignalPrefix);
       if (standing_.start == 0) has_run_since_start_ = standing_.has_run;
       if (record.tag != id_) continue;
+      if (record.id == kCopyId) standing_.is_fresh_copy = !standing_.has_run;
+      if (standing_.is_fresh_copy) take_copied(record);
       if (record.id == kSelfRunId) standing_.is_handed_over = standing_.start != 0 && !has_run_since_start_;
       if (record.id == wire::kResultId) {
         standing_.result = record.seq;
@@ -62,6 +66,18 @@ class Search : public std::enable_shared_from_this<Search> {
     if (!page.more) return finish(standing_.round == 0 ? State::kUnstarted : State::kLive);
     upto_ = page.next;
     read();
+  }
+
+  // Its input has the key of each step that was copied or is in doubt. A replay skips inner steps.
+  void take_copied(const client::Record& record) {
+    const auto content = json::View::of(record.data);
+    if (record.id.starts_with(kStepPrefix)) replayed_steps_.emplace(record.id);
+    if (record.id.starts_with(kClaimPrefix) && !content["within"].exists())
+      replayed_steps_.emplace(content["step"].text());
+    if (record.id != kInputId) return;
+    content["keys"].for_each_member([&](const json::View& step, const json::View& /*key*/) {
+      standing_.hides_doubt |= !replayed_steps_.contains(step.text());
+    });
   }
 
   // The newest record of each comes first, and decides.
@@ -82,6 +98,7 @@ class Search : public std::enable_shared_from_this<Search> {
     const Phase phase = phase_after(note.id);
     if (is_systems_note(note.id)) standing_.evidence = note.seq;
     if (standing_.traits.version.empty()) standing_.traits.version = version_of(note);
+    standing_.has_version_note |= !version_of(note).empty();
     if (note.id == kStartId) {
       standing_.start = note.seq;
       starts_tags_ = note.packed_also;
@@ -155,6 +172,7 @@ class Search : public std::enable_shared_from_this<Search> {
   bool has_run_since_start_ = false;
   Standing standing_;
   std::set<std::string, std::less<>> heard_from_;
+  std::set<std::string> replayed_steps_;
 };
 
 }  // namespace

@@ -49,8 +49,11 @@ struct Standing {
   bool checkpointed = false;
   bool is_handed_over = false;  // Only its own process has run it.
   bool has_run = false;         // Some code has left a record in this round.
-  bool dispatched = false;      // The cluster runs it.
-  bool was_cancelled = false;   // In an earlier round.
+  bool is_fresh_copy = false;   // A restart has copied all of those.
+  bool hides_doubt = false;     // Such a copy has a step in doubt that no replay of it would get to.
+  bool has_version_note = false;
+  bool dispatched = false;     // The cluster runs it.
+  bool was_cancelled = false;  // In an earlier round.
   std::optional<uint64_t> start;
   std::optional<Phase> phase;  // By its round's last note,
   uint64_t until_ms = Workflow::kNoTime;

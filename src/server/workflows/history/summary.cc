@@ -138,13 +138,21 @@ void Summarizer::take(const client::Record& record) {
 }
 
 // A needless call suspends again, in the same wait. So of suspensions with nothing done between them, the
-// oldest counts.
+// oldest counts. A step's pause after a failure is no activity, and nor is the wait for its limit after that.
 void Summarizer::take_activity(const client::Record& record) {
   const bool is_own = record.tag == summary_.id;
   if (is_own && (!shows_activity(record.id) || without_round(record.id).starts_with("clock/"))) return;
   if (is_own && record.id.starts_with(kSuspendPrefix)) {
-    knows_activity_ = Suspension::parse(record.data).until_ms < summary_.active_ms;
-    if (!knows_activity_) summary_.active_ms = record.time_ms;
+    const Suspension suspension = Suspension::parse(record.data);
+    const std::string step = json::View::of(record.data)["step"].text();
+    if (suspension.has_failure && (summary_.active_ms == 0 || step == limited_step_)) {
+      summary_.active_ms = 0;
+      return;
+    }
+    knows_activity_ = suspension.until_ms < summary_.active_ms;
+    if (knows_activity_) return;
+    summary_.active_ms = record.time_ms;
+    limited_step_ = suspension.limit.empty() ? std::nullopt : std::optional(step);
     return;
   }
   if (summary_.active_ms == 0 && is_own && (wire::is_note(record.id) || begins_round(record)))

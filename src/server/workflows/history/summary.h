@@ -92,6 +92,7 @@ class Summarizer {
   uint64_t needs_after_ = 0;
   size_t step_bytes_ = 0;
   std::string successor_;
+  std::optional<std::string> limited_step_;  // If the suspension that seems its last activity names a limit.
   bool knows_activity_ = false;
   bool has_note_ = false;
   bool has_suspension_ = false;

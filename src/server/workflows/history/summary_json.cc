@@ -42,7 +42,7 @@ std::string row_fields(const Summary& summary) {
               summary.until_ms == Workflow::kNoTime ? "null" : std::to_string(summary.until_ms), ',',
               error_fields(summary), R"(,"halted":)", std::boolalpha, summary.is_halted(), R"(,"limit":)",
               text_or_null(summary.limit), R"(,"restarted_as":)", text_or_null(summary.restarted_as),
-              R"(,"version":)", text_or_null(summary.traits.version));
+              R"(,"version":)", text_or_null(unqualified(summary.traits.version)));
 }
 
 std::string full_fields(const Summary& summary) {

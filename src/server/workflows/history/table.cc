@@ -55,6 +55,7 @@ void Table::erase(Handle handle) {
   set_activity(handle, Activity::kIdle);
   set_parents(handle, {});
   set_version(handle, {});
+  handed_on_.erase(handle);
   traceparents_.erase(handle);
   fair_keys_.erase(handle);
   labels_.erase(handle);

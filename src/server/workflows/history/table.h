@@ -113,6 +113,11 @@ class Table {
   // Empty if it has none yet.
   Bytes version(Handle handle) const;
   void set_version(Handle handle, Bytes version);
+  // A run has left its next round to that version, which it may have been given long before.
+  bool is_handed_on(Handle handle) const { return handed_on_.contains(handle); }
+  void set_handed_on(Handle handle, bool is_so) {
+    is_so ? void(handed_on_.insert(handle)) : void(handed_on_.erase(handle));
+  }
   // Empty if it has none. It takes only a sound one.
   Bytes traceparent(Handle handle) const;
   void set_traceparent(Handle handle, Bytes value);
@@ -191,6 +196,7 @@ class Table {
   using VersionUses = std::map<std::string, size_t, std::less<>>;
   VersionUses version_uses_;
   boost::unordered_flat_map<Handle, VersionUses::iterator> versions_;
+  boost::unordered_flat_set<Handle> handed_on_;
   boost::unordered_flat_map<Handle, std::array<char, kTraceparentBytes>> traceparents_;
   std::array<size_t, kPhases> counts_{};
   size_t active_ = 0;

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMostTextBytes = 255;
 constexpr size_t kMostVersionBytes = 64;
+// The SDKs take only the signs that a user's name may have too.
+constexpr Bytes kQualifierMark = "+.";
 
 uint32_t nonzero_hash(const TagHasher& hasher, Bytes content) {
   return std::max(static_cast<uint32_t>(hasher(content).high), 1U);
@@ -23,6 +25,14 @@ std::optional<std::string> broken_version(Bytes version) {
   if (!version.empty() && version.size() <= kMostVersionBytes && std::ranges::all_of(version, is_allowed))
     return std::nullopt;
   return text("a version is 1 to ", kMostVersionBytes, " letters, digits and signs of ._+-");
+}
+
+std::string qualified_version(Bytes name, Bytes prefix) { return text(name, kQualifierMark, prefix.size()); }
+
+Bytes unqualified(Bytes version) {
+  const Bytes stem = version.substr(0, version.find_last_not_of("0123456789") + 1);
+  const bool is_qualified = stem != version && stem != kQualifierMark && stem.ends_with(kQualifierMark);
+  return is_qualified ? stem.substr(0, stem.size() - kQualifierMark.size()) : version;
 }
 
 std::string version_in(const json::View& value) {

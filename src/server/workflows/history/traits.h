@@ -17,6 +17,11 @@ inline constexpr Bytes kNoVersion = "none";
 constexpr Bytes or_none(Bytes version) { return version.empty() ? kNoVersion : version; }
 // What is wrong with a version's name, if anything is.
 std::optional<std::string> broken_version(Bytes version);
+// Two nested prefixes may each have a version of one name, and a history names no prefix. So the registry and
+// the histories know the later of the two by a name that has its prefix's length added.
+std::string qualified_version(Bytes name, Bytes prefix);
+// As users know it.
+Bytes unqualified(Bytes version);
 // Empty unless it is a sound name.
 std::string version_in(const json::View& value);
 

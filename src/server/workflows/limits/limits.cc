@@ -11,13 +11,26 @@ constexpr Duration kShortestRest = 20ms;
 // A pool's claim also changes with time.
 constexpr Duration kPoolPeriod = 25ms;
 constexpr Duration kSweepPeriod = 250ms;
+// A dispatcher reads the limits twice a second, and one that is silent for longer than this is dropped.
+constexpr Duration kTimeToFollow = 3s;
+// So long may a loan, or a lost dispatcher's statement of loans, outlast a call's timeout.
+constexpr Duration kAfterTimeout = 3 * kTimeToBorrow;
+constexpr Duration kLeastTimeToBegin = 1s;
 
 std::string pool_name(uint64_t key) { return text(kPoolPrefix, std::hex, key); }
+
+bool is_same(const Limit& a, const Limit& b) { return a.prefix == b.prefix && a.name == b.name; }
+
+// Whether one step could have either, and another gate under each.
+bool may_replace(const Limit& a, const Limit& b) {
+  const auto stem = [](Bytes name) { return name.substr(0, name.find('/')); };
+  return a.prefix != b.prefix && are_nested(a.prefix, b.prefix) && stem(a.name) == stem(b.name);
+}
 
 }  // namespace
 
 Limits::Permit::Permit(Gate& gate, uint32_t places, Time granted)
-    : gate_(gate), places_(places), granted_(granted) {
+    : gate_(gate), places_(places), granted_(granted), gate_key_(gate.key) {
   gate_.taken += places_;
 }
 
@@ -26,33 +39,36 @@ Limits::Permit::~Permit() {
   gate_.taken -= places_;
 }
 
-uint64_t Limits::Permit::gate_key() const { return gate_.key; }
+std::optional<Duration> Limits::Permit::time_to_begin() const {
+  const double per_second = gate_.rule->limit.per_second;
+  if (per_second == 0) return std::nullopt;
+  return std::max(kLeastTimeToBegin, std::chrono::duration_cast<Duration>(0.5s / per_second));
+}
 
 void Limits::Permit::set_in_use(bool is_in_use) {
   if (std::exchange(is_in_use_, is_in_use) == is_in_use) return;
   gate_.unused = is_in_use ? gate_.unused - places_ : gate_.unused + places_;
 }
 
-uint64_t Limits::key_of(const Limit& limit, const LimitName& name) {
-  return hash64(limit.prefix, name.whole);
-}
+uint64_t Limits::key_of(Bytes prefix, const LimitName& name) { return hash64(prefix, name.whole); }
 
 Limits::Gate& Limits::gate_for(const std::shared_ptr<Rule>& rule, const LimitName& name,
                                const TagHasher& hasher) {
   hasher_ = hasher;
-  const uint64_t key = key_of(rule->limit, name);
+  const uint64_t key = key_of(rule->limit.prefix, name);
   Gate& gate = gates_[key];
   std::tie(gate.key, gate.name, gate.rule) = std::tie(key, name, rule);
   return gate;
 }
 
 void Limits::set(const std::vector<Limit>& limits) {
-  rules_.clear();
+  const std::vector<std::shared_ptr<Rule>> earlier = std::exchange(rules_, {});
   resting_.clear();
   for (const Limit& limit : limits) rules_.push_back(std::make_shared<Rule>(Rule{limit}));
+  note_predecessors(earlier);
   for (auto& [key, gate] : gates_) {
     const std::shared_ptr<Rule> rule = rule_for(gate.rule->limit.prefix, gate.name, hasher_);
-    if (rule && key_of(rule->limit, gate.name) == key) {
+    if (rule && key_of(rule->limit.prefix, gate.name) == key) {
       if (rule->limit.per_second != gate.rule->limit.per_second) gate.pace.reset();
       gate.rule = rule;
     } else {
@@ -61,6 +77,62 @@ void Limits::set(const std::vector<Limit>& limits) {
     }
     put_in_line(gate);
   }
+  for (const auto& [until, loan] : written_off_) follow(*loan);
+}
+
+// A gate belongs to its limit's prefix. So a limit that takes workflows over from another prefix's has new
+// gates, while their open calls have places at the old ones.
+void Limits::note_predecessors(const std::vector<std::shared_ptr<Rule>>& earlier) {
+  const Time now = context_.now();
+  const Time over_at = now + context_.longest_timeout + kAfterTimeout;
+  const auto find = [](const auto& rules, const Limit& limit) -> const Rule* {
+    const auto found = std::ranges::find_if(rules, [&](const auto& it) { return is_same(it->limit, limit); });
+    return found == rules.end() ? nullptr : found->get();
+  };
+  removed_.erase(removed_.begin(), removed_.upper_bound(now));
+  for (const auto& rule : rules_) {
+    const auto follow_on = [&](const Limit& other) {
+      if (!may_replace(rule->limit, other)) return;
+      rule->predecessors[other.prefix] = over_at;
+      rule->opens_at = now + kTimeToFollow;
+    };
+    const Rule* before = find(earlier, rule->limit);
+    if (before != nullptr)
+      std::tie(rule->predecessors, rule->opens_at) = std::tie(before->predecessors, before->opens_at);
+    std::erase_if(rule->predecessors, [&](const auto& it) { return it.second <= now; });
+    for (const auto& old : earlier) {
+      const bool is_overridden = before == nullptr && old->limit.prefix.size() < rule->limit.prefix.size();
+      const bool has_gone = find(rules_, old->limit) == nullptr;
+      if (is_overridden || (has_gone && old->limit.prefix.size() > rule->limit.prefix.size()))
+        follow_on(old->limit);
+    }
+    if (before != nullptr) continue;
+    for (const auto& [until, limit] : removed_) follow_on(limit);
+  }
+  for (const auto& old : earlier) {
+    if (find(rules_, old->limit) == nullptr) removed_.emplace(over_at, old->limit);
+  }
+}
+
+void Limits::follow(Permit& permit, Bytes id) {
+  const LimitName name = permit.gate_.name;
+  const std::shared_ptr<Rule> rule = rule_for(id, name, hasher_);
+  if (!rule) return;
+  Gate& gate = gate_for(rule, name, hasher_);
+  permit.gate_key_ = gate.key;
+  if (&gate == &permit.gate_ || permit.followers_.contains(gate.key)) return;
+  permit.followers_[gate.key] = std::make_unique<Permit>(gate, permit.places_, permit.granted_);
+  active_.insert(gate.key);
+}
+
+uint64_t Limits::lost_places_at(const Gate& gate) const {
+  const auto lost_at = [&](uint64_t key) {
+    return uint64_t{orphans_.places_at(key)} + book_.lost_places_at(key);
+  };
+  uint64_t lost = lost_at(gate.key);
+  for (const auto& [prefix, until] : gate.rule->predecessors)
+    lost += context_.now() < until ? lost_at(key_of(prefix, gate.name)) : 0;
+  return lost;
 }
 
 // The longest prefix wins, and then a limit with the whole name.
@@ -103,7 +175,7 @@ std::optional<Limits::ShutGate> Limits::shut_gate(Bytes id, const LimitName& nam
                                                   const TagHasher& hasher) const {
   const std::shared_ptr<Rule> rule = rule_for(id, name, hasher);
   if (!rule) return std::nullopt;
-  const ShutGate gate{key_of(rule->limit, name), rule->limit.concurrency};
+  const ShutGate gate{key_of(rule->limit.prefix, name), rule->limit.concurrency};
   return is_shut(rule->limit, gate.key) ? std::optional(gate) : std::nullopt;
 }
 
@@ -120,7 +192,7 @@ uint32_t Limits::places_wanted(Waiter waiter, const Gate& gate) const {
   const LimitWait& wait = *table.limit_wait(waiter.handle);
   const Workflow& workflow = table.at(waiter.handle);
   const bool can_be_called = workflow.phase < Phase::kLost && hooks_.has_function(waiter);
-  return can_be_called && key_of(rule->limit, wait.name) == gate.key ? wait.places : 0;
+  return can_be_called && key_of(rule->limit.prefix, wait.name) == gate.key ? wait.places : 0;
 }
 
 bool Limits::admit(Waiter waiter) {
@@ -256,6 +328,7 @@ Time Limits::serve(Gate& gate) {
 
 bool Limits::may_give_places(const Gate& gate) const {
   if (orphans_.is_reading() || book_.is_reading() || is_shut(gate.rule->limit, gate.key)) return false;
+  if (context_.now() < gate.rule->opens_at) return false;
   return gate.rule->limit.concurrency == 0 || is_sure_of_places();
 }
 
@@ -293,8 +366,7 @@ void Limits::update_pool(Gate& gate) {
         &pools_.try_emplace(name, context_.options.name, concurrency, Pool::Idle::kFreed).first->second;
     hooks_.on_new_pool(name, *gate.pool);
   }
-  const uint64_t lost = uint64_t{orphans_.places_at(gate.key)} + book_.lost_places_at(gate.key);
-  gate.pool->set_limit(concurrency - std::min<uint64_t>(concurrency, lost));
+  gate.pool->set_limit(concurrency - std::min<uint64_t>(concurrency, lost_places_at(gate)));
   gate.pool->set_demand(gate.taken, demand, context_.now());
   if (demand > 0 || gate.fund.size > 0 || !gate.pool->is_unused()) return;
   pools_.erase(pool_name(gate.key));

@@ -34,7 +34,10 @@ class Limits {
     ~Permit();
 
     uint32_t places() const { return places_; }
-    uint64_t gate_key() const;
+    // Of the gate that counts it by the limits of now.
+    uint64_t gate_key() const { return gate_key_; }
+    // How soon its steps must begin, if their limit has a rate.
+    std::optional<Duration> time_to_begin() const;
 
    private:
     friend class Limits;
@@ -44,12 +47,15 @@ class Limits {
     const uint32_t places_;
     const Time granted_;
     bool is_in_use_ = true;
+    // At the gates that its workflow has come under since. A dispatcher may still go by any of those.
+    std::map<uint64_t, std::unique_ptr<Permit>> followers_;
+    uint64_t gate_key_;
   };
 
   // One place, and under a rate some starts. The same holds for it, but give it to `repay` or `write_off`.
   class Loan {
    public:
-    Loan(Gate& gate, uint32_t starts, Expiry until);
+    Loan(Gate& gate, Bytes id, uint32_t starts, Expiry until);
     Loan(const Loan&) = delete;
     ~Loan();
 
@@ -59,6 +65,7 @@ class Limits {
     friend class Limits;
 
     Permit permit_;
+    const std::string id_;  // Its workflow's.
     const uint32_t starts_;
     const Expiry until_;  // No step under it counts after this.
   };
@@ -78,8 +85,11 @@ class Limits {
   Limits(Context& context, const Partitions& partitions, Pools& pools, Hooks hooks)
       : context_(context), partitions_(partitions), pools_(pools), hooks_(std::move(hooks)) {}
 
-  // Afterwards, `admit` all waiting workflows again.
+  // Afterwards, `admit` all waiting workflows again, and `follow` all open calls.
   void set(const std::vector<Limit>& limits);
+  // Counts a call of that workflow under the limit that it has now, too.
+  void follow(Permit& permit, Bytes id);
+  void follow(Loan& loan) { follow(loan.permit_, loan.id_); }
   // Whether its last suspension names one that is in force.
   bool is_limited(Waiter waiter) const { return rule_for(waiter) != nullptr; }
   // For one that `is_limited`: whether it may be called now. If not, it waits for `on_admitted`.
@@ -96,6 +106,7 @@ class Limits {
   // At most so many steps were called under it.
   void repay(std::unique_ptr<Loan> loan, uint32_t steps);
   void write_off(std::unique_ptr<Loan> loan);
+  bool has_unpaid_loans() const { return !written_off_.empty(); }
   // The others will then leave only the places alone that are still lent.
   void stop_lending(std::function<void()> done);
   void set_seats(size_t seats) { seats_ = seats; }
@@ -131,6 +142,9 @@ class Limits {
     mutable std::optional<uint64_t> name_hash;
     std::deque<Gate*> line;
     size_t opening = 0;  // Its gates that have had a turn, and whose calls have yet to begin.
+    // It has taken workflows over from the limits of these prefixes, and their calls may be open until then.
+    std::map<std::string, Time> predecessors;
+    Time opens_at{};  // By then every dispatcher has counted its own among those.
   };
 
   // What a gate has for loans.
@@ -163,8 +177,11 @@ class Limits {
     Fund fund;
   };
 
-  static uint64_t key_of(const Limit& limit, const LimitName& name);
+  static uint64_t key_of(Bytes prefix, const LimitName& name);
   Gate& gate_for(const std::shared_ptr<Rule>& rule, const LimitName& name, const TagHasher& hasher);
+  void note_predecessors(const std::vector<std::shared_ptr<Rule>>& earlier);
+  // Those of dispatchers that are gone.
+  uint64_t lost_places_at(const Gate& gate) const;
   const Rule* rule_for(Waiter waiter) const;
   std::shared_ptr<Rule> rule_for(Bytes id, const LimitName& name, const TagHasher& hasher) const;
   bool is_shut(const Limit& limit, uint64_t gate) const;
@@ -193,6 +210,7 @@ class Limits {
   LoanBook book_{context_, hooks_.is_alive};
   TagHasher hasher_;
   std::vector<std::shared_ptr<Rule>> rules_;
+  std::multimap<Time, Limit> removed_;  // By when their last calls are over.
   std::map<uint64_t, Gate> gates_;
   std::set<uint64_t> active_;   // The gates that have a turn, a permit or a pool.
   std::set<std::string> shut_;  // By their pools' names.

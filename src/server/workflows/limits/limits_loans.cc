@@ -17,8 +17,8 @@ uint32_t less(uint32_t value, uint64_t part) { return value - std::min<uint64_t>
 
 }  // namespace
 
-Limits::Loan::Loan(Gate& gate, uint32_t starts, Expiry until)
-    : permit_(gate, 1, {}), starts_(starts), until_(until) {
+Limits::Loan::Loan(Gate& gate, Bytes id, uint32_t starts, Expiry until)
+    : permit_(gate, 1, {}), id_(id), starts_(starts), until_(until) {
   ++gate.fund.lent;
   gate.fund.starts -= starts;
   gate.fund.lent_starts += starts;
@@ -44,7 +44,7 @@ bool Limits::want_loans(Bytes id, const LimitName& name, const TagHasher& hasher
 
 std::unique_ptr<Limits::Loan> Limits::lend(const Call& call, const LimitName& name, uint32_t steps) {
   const std::shared_ptr<Rule> rule = rule_for(call.id, name, hasher_);
-  const auto found = rule ? gates_.find(key_of(rule->limit, name)) : gates_.end();
+  const auto found = rule ? gates_.find(key_of(rule->limit.prefix, name)) : gates_.end();
   if (found == gates_.end()) return nullptr;
   Gate& gate = found->second;
   // A call that was admitted would take two places, and such calls could use up all that can be spared.
@@ -58,7 +58,7 @@ std::unique_ptr<Limits::Loan> Limits::lend(const Call& call, const LimitName& na
     return nullptr;
   const uint32_t starts = std::min(steps, gate.fund.starts);
   if (rule->limit.per_second > 0 && starts == 0) return nullptr;
-  auto loan = std::make_unique<Loan>(gate, starts, until);
+  auto loan = std::make_unique<Loan>(gate, call.id, starts, until);
   update_pool(gate);
   return loan;
 }

@@ -12,4 +12,10 @@ namespace metalog::dispatcher {
 void revoke_places(Context& context, const std::string& id, uint64_t last, uint64_t before_ms,
                    const std::function<void(bool is_revoked)>& done);
 
+enum class Beginning { kBegun, kRevoked, kUnknown };
+// The same for a call that the suspension with the number `admitted` has led to, unless its run has left a
+// record since.
+void revoke_unless_begun(Context& context, const std::string& id, uint64_t admitted, uint64_t before_ms,
+                         const std::function<void(Beginning)>& done);
+
 }  // namespace metalog::dispatcher

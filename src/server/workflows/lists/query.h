@@ -17,6 +17,12 @@ enum class BulkAction : uint8_t { kNone, kRetry, kCancel };
 
 class Routing;
 
+// Lists of functions print a prefix with a final star, and a filter that had it would match nothing.
+inline std::optional<std::string> broken_prefix(Bytes prefix) {
+  return prefix.ends_with('*') ? std::optional<std::string>("a prefix is plain text, so leave the * out")
+                               : std::nullopt;
+}
+
 struct Query {
   bool wants_ended() const {
     return std::ranges::any_of(kOutcomes, [&](Outcome it) { return wants(it); });
@@ -29,7 +35,7 @@ struct Query {
     return state.empty() || state == name_of(phase) || (wants_halted() && phase != Phase::kWaiting);
   }
   bool wants_halted() const { return state == "halted"; }
-  bool wants_version(Bytes given) const { return version.empty() || version == or_none(given); }
+  bool wants_version(Bytes given) const { return version.empty() || version == unqualified(or_none(given)); }
   bool wants_id(Bytes id) const {
     return id.starts_with(prefix) && (!ids || ids->contains(id)) && is_schedule(id) == wants_schedules &&
            std::ranges::any_of(readable, [&](Bytes it) { return id.starts_with(it); });

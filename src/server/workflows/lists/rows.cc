@@ -118,16 +118,18 @@ class RowReader {
   }
 
   void act(const Job& job, const Summary& row) {
-    if (const std::string& to = query_.move_to; !to.empty()) {
-      const bool has_it = or_none(row.traits.version) == to;
+    Summary target = row;
+    if (!query_.move_to.empty()) {
+      const Bytes own = or_none(row.traits.version);
+      const Bytes to = target.traits.version = query_.routing->version_named(row.id, query_.move_to, own);
+      const bool has_it = own == (to.empty() ? query_.move_to : to);
       // An earlier attempt of this call may have moved it.
       if (row.version_seq > query_.upto) return has_it ? list(job, row) : job.finish({});
       if (has_it) return job.finish({});
-      if (query_.routing->function_for(row.id, to) == nullptr)
-        return fail(job, invalid("no function with a prefix of its ID has that version"));
+      if (to.empty()) return fail(job, invalid("no function with a prefix of its ID has that version"));
     }
     if (!action_ || !matches(query_, candidates_[job.index], row)) return list(job, row);
-    action_(row, [this, job, row](const Reply<bool>& acted) {
+    action_(target, [this, job, row](const Reply<bool>& acted) {
       if (acted && *acted) return list(job, row);
       if (!acted && acted.error().code != ErrorCode::kConflict) return fail(job, acted.error());
       // It has just ended or begun a round.

@@ -13,7 +13,8 @@ struct Rows {
   std::map<std::string, client::Error> unreached;  // By ID, the actions that have failed for good.
 };
 
-// Its value is false if the workflow had ended. After a conflict, the row is read again.
+// Its value is false if the workflow had ended. After a conflict, the row is read again. In a move, the
+// row has the version that it is to get.
 using RowAction = std::function<void(const Summary&, const Callback<bool>& done)>;
 
 // Does `action`, if there is one, with each workflow that matches both now and at the query's date. The rows

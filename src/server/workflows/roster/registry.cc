@@ -27,6 +27,7 @@ Registry parse(const client::Record& record) {
     content.at("functions").get_to(registry.functions);
     content.at("limits").get_to(registry.limits);
     if (content.contains("versions")) content.at("versions").get_to(registry.versions);
+    if (content.contains("removed")) content.at("removed").get_to(registry.removed);
     registry.resumed = content.value("resumed", uint64_t{0});
   } catch (const nlohmann::json::exception&) {
     return {.seq = record.seq};
@@ -37,6 +38,7 @@ Registry parse(const client::Record& record) {
 std::string format(const Registry& registry) {
   nlohmann::json content{{"functions", registry.functions}, {"limits", registry.limits}};
   if (!registry.versions.empty()) content["versions"] = registry.versions;
+  if (!registry.removed.empty()) content["removed"] = registry.removed;
   if (registry.resumed != 0) content["resumed"] = registry.resumed;
   return content.dump();
 }

@@ -52,6 +52,8 @@ struct Registry {
   std::map<std::string, Registration> functions;  // By prefix.
   std::vector<Limit> limits;
   std::map<std::string, Versions> versions;  // By prefix, from cluster version 3 on.
+  // The last versions that were removed, each after its prefix, oldest first. Workflows may still have them.
+  std::vector<std::pair<std::string, std::string>> removed;
   uint64_t seq = 0;
   uint64_t last_restore = 0;
   uint64_t resumed = 0;  // The restore after which the file's functions were last resumed.

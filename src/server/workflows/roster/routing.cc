@@ -23,10 +23,34 @@ const Function* Routing::function_for(Bytes id, Bytes version) const {
   return nullptr;
 }
 
-bool Routing::has_version(Bytes prefix, Bytes version) const {
+const Function* Routing::Prefix::find_named(Bytes name) const {
+  auto found = functions.find(name);
+  if (found == functions.end()) found = functions.find(qualified_version(name, text));
+  return found == functions.end() ? nullptr : &found->second;
+}
+
+bool Routing::has_version(Bytes prefix, Bytes name) const {
   return std::ranges::any_of(prefixes_, [&](const Prefix& it) {
-    return (prefix.starts_with(it.text) || it.text.starts_with(prefix)) && it.functions.contains(version);
+    return are_nested(prefix, it.text) && it.find_named(name) != nullptr;
   });
+}
+
+std::vector<const Function*> Routing::functions_named(Bytes id, Bytes name) const {
+  std::vector<const Function*> named;
+  for (const Prefix& prefix : prefixes_) {
+    if (const Function* function = id.starts_with(prefix.text) ? prefix.find_named(name) : nullptr)
+      named.push_back(function);
+  }
+  return named;
+}
+
+Bytes Routing::version_named(Bytes id, Bytes name, Bytes own) const {
+  const std::vector<const Function*> named = functions_named(id, name);
+  const Function* serving = function_for(id, own);
+  for (const Function* function : named) {
+    if (serving != nullptr && function->prefix == serving->prefix) return or_none(function->version);
+  }
+  return named.empty() ? Bytes() : or_none(named.front()->version);
 }
 
 // What a prefix's versions leave goes to its function without one, or else to the next shorter prefix.
