@@ -171,6 +171,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [workflow-replay](workflow-replay.md): Replaying concurrent operations in the log's order.
 - [waking-workflows](waking-workflows.md): How the cluster learns that a workflow can go on.
 - [answers-and-places](answers-and-places.md): Why the history decides what a run did, and the faults of the search for lost calls.
+- [counting-calls](counting-calls.md): How a limit holds through a cold start, and when another prefix's limit takes its calls over.
 - [loans](loans.md): How a limit that is far from full costs no suspension, and what that costs after a fault.
 - [fair-calls](fair-calls.md): Queues that take turns, places that dispatchers share, refusals and suspects.
 - [finding-workflows](finding-workflows.md): Lists under a tenant's token, and registering functions.
