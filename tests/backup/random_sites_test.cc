@@ -122,7 +122,7 @@ class RandomSites : public BucketRig {
       std::ignore = standby.handover(is_forced).ask();
       if (!is_forced) work();
       const auto goal = standby.handover(is_forced).decide(standby.ticket);
-      if (goal && *goal) return **goal;
+      if (goal && *goal) return *goal;
       if (is_forced) work();
       if (backup::read_place(bucket)->steps.is_disputed) {
         start(original());

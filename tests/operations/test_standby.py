@@ -91,6 +91,31 @@ class Standby(OperatorCase):
         self.assertEqual(self.do("read", "--json", "--upto", last), records)
         self.assertEqual(json.loads(self.do("read", "orders", "--json", "--after", last))["seq"], int(there))
 
+    def test_only_an_operator_gives_the_backup_to_another_copy(self) -> None:
+        def problem_at(site: Path) -> str:
+            return (json.loads(self.do_at(site, "status", "--json"))["backup"] or {}).get("problem") or ""
+
+        def backs_up(site: Path, data: str) -> None:
+            last = self.do_at(site, "append", "orders", data).strip()
+            eventually(
+                "the backup has it",
+                lambda: f"through record {last}," in self.attempt("restore", self.place, "--check").stdout,
+            )
+
+        drill = self.scratch / "drill"
+        self.addCleanup(self.at, drill, "down")
+        restore = ["restore", self.place, *SMALL, f"--set=backup.url={self.place}"]
+        self.assertIn("add --take-over", self.at(drill, *restore).stderr)
+        self.do_at(drill, *restore, "--take-over")
+        self.do_at(drill, "up")
+        backs_up(drill, "a test")
+        eventually("the original says so", lambda: "--take-over" in problem_at(self.cluster.dir))
+
+        self.do("append", "orders", "first")
+        self.do("backup", self.place, "--take-over")
+        backs_up(self.cluster.dir, "second")
+        eventually("the drill says so", lambda: "--take-over" in problem_at(drill))
+
     def test_a_lost_cluster_takes_force(self) -> None:
         other = self.scratch / "other"
         self.do("functions", "register", "order/", "http://127.0.0.1:1")

@@ -1,6 +1,7 @@
 #include "server/backup/continuous/place.h"
 
 #include <cerrno>
+#include <ranges>
 
 namespace metalog::backup {
 namespace {
@@ -28,12 +29,12 @@ Result<MaybeState> newest_state_since(Bucket& bucket, const Life& life, const st
 // Release 0.6.0 wrote no claims. Its owner is whoever has written the newest point.
 Result<MaybeState> read_history(Bucket& bucket, const std::vector<Life>& lives, const Steps& steps) {
   const std::optional<Claim>& claim = steps.claim;
-  for (auto life = lives.rbegin(); life != lives.rend(); ++life) {
-    if (life->is_damaged()) continue;
-    if (!claim || life->restore == steps.row) {
-      if (Result<MaybeState> state = newest_state_since(bucket, *life, claim); !state || *state) return state;
+  for (const Life& life : std::views::reverse(lives)) {
+    if (life.is_damaged()) continue;
+    if (!claim || life.restore == steps.row) {
+      if (Result<MaybeState> state = newest_state_since(bucket, life, claim); !state || *state) return state;
     }
-    if (claim && life->number == claim->life) return state_if_sound(bucket, *life, claim->point);
+    if (claim && life.number == claim->life) return state_if_sound(bucket, life, claim->point);
   }
   return MaybeState();
 }
@@ -101,11 +102,11 @@ Result<MaybeState> newest_state_of(Bucket& bucket, const Life& life) {
 Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::vector<Life>& lives,
                                                      const State& history, SeqNum upto) {
   const auto is_of_history = [&](const State& state) { return continues(history, state.newest()); };
-  for (auto life = lives.rbegin(); life != lives.rend(); ++life) {
-    if (life->is_damaged() || !continues(history, life->begun)) continue;
-    LifeReader reader(bucket, *life);
+  for (const Life& life : std::views::reverse(lives)) {
+    if (life.is_damaged() || !continues(history, life.begun)) continue;
+    LifeReader reader(bucket, life);
     for (const bool lists_all : {false, true}) {
-      auto points = lists_all ? list_points(bucket, *life) : list_newest_points(bucket, *life);
+      auto points = lists_all ? list_points(bucket, life) : list_newest_points(bucket, life);
       if (!points) return points.failure();
       std::erase_if(*points, [&](const PointName& point) {
         return point.tail > upto || point.index > history.index();

@@ -1,5 +1,7 @@
 #include "server/backup/continuous/point_choice.h"
 
+#include <ranges>
+
 namespace metalog::backup {
 namespace {
 
@@ -10,12 +12,12 @@ using Points = std::vector<PointName>;
 Result<MaybePoint> newest_among(Bucket& bucket, const std::vector<Life>& lives,
                                 const std::function<void(const Life&, Points&)>& narrow,
                                 const LifeReader::Test& fits = nullptr) {
-  for (auto life = lives.rbegin(); life != lives.rend(); ++life) {
-    if (life->is_damaged()) continue;
-    Result<Points> points = list_points(bucket, *life);
+  for (const Life& life : std::views::reverse(lives)) {
+    if (life.is_damaged()) continue;
+    Result<Points> points = list_points(bucket, life);
     if (!points) return points.failure();
-    narrow(*life, *points);
-    if (auto whole = LifeReader(bucket, *life).newest_whole(*points, fits); !whole || *whole) return whole;
+    narrow(life, *points);
+    if (auto whole = LifeReader(bucket, life).newest_whole(*points, fits); !whole || *whole) return whole;
   }
   return MaybePoint();
 }
@@ -53,7 +55,7 @@ Result<MaybePoint> of_the_owner(Bucket& bucket, const Place& place, std::optiona
         describe(**own))};
   }
   if (!upto) return own;
-  const Result<MaybePoint> closer =
+  Result<MaybePoint> closer =
       newest_among(bucket, place.lives, [&](const Life& /*life*/, Points& points) {
         std::erase_if(points, [&](const PointName& point) {
           return point.tail > *upto || (*own && point.tail <= (*own)->name.tail);
