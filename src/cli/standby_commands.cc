@@ -111,16 +111,29 @@ Result<StandbyMark> own_mark(const Target& target) {
   return *oldest;
 }
 
-Status check_readiness(const Target& target, const StandbyMark& mark, backup::Bucket& bucket) {
+Status check_is_following(const Target& target, const StandbyMark& mark) {
   for (const NodeConfig& node : target.nodes) {
     if (lock_node(target.config, node)) return Failure{"`metalog standby` isn't running for " + node.name};
   }
-  if (!mark.problem.empty()) return Failure{"the standby is held up: " + mark.problem};
+  return mark.problem.empty() ? Status() : Failure{"the standby is held up: " + mark.problem};
+}
+
+Status check_readiness(const Target& target, const StandbyMark& mark, backup::Bucket& bucket,
+                       bool only_checks) {
+  Status follows = check_is_following(target, mark);
+  const Result<Goal> newest = backup::newest_point(bucket);
+  // A standby takes no point once the old site is asked to stop, so its lag then means nothing.
+  if (newest && newest->is_asked()) {
+    if (follows && !only_checks) return {};
+    return Failure{
+        text(follows ? "" : follows.failure().message + ", and ",
+             "the old site is stopped for a handover, until `metalog promote` finishes or cancels that")};
+  }
+  if (!follows) return follows;
   if (mark.current_ms == 0) return Failure{"the standby has yet to catch up"};
   const uint64_t lag_ms = std::max(unix_time_ms(), mark.current_ms) - mark.current_ms;
   if (lag_ms > kLongestLagMs) return Failure{text("the standby is ", lag_ms / 1000, " s behind the backup")};
   // The backup itself may be far behind the log.
-  const Result<Goal> newest = backup::newest_point(bucket);
   if (!newest) return Failure{"can't read the backup: " + newest.failure().message};
   std::cout << "This host's standby is " << std::fixed << std::setprecision(1)
             << static_cast<double>(lag_ms) / 1000 << " s behind the backup, which has the log through record "
@@ -191,7 +204,7 @@ Status run_promote(const PromoteFlags& flags) {
   if (!target) return target.failure();
   const Result<StandbyMark> mark = own_mark(*target);
   if (!mark) return mark.failure();
-  Status ready = flags.force ? check_can_end(*mark) : check_readiness(*target, *mark, **bucket);
+  Status ready = flags.force ? check_can_end(*mark) : check_readiness(*target, *mark, **bucket, flags.check);
   if (!ready || flags.check) return ready;
   const backup::Site site(target->config.cluster, target->config.sequencer_options());
   const auto sequencer = std::ranges::find(target->nodes, Role::kSequencer, &NodeConfig::role);

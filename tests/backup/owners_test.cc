@@ -208,6 +208,20 @@ TEST_F(Owners, EmptyHostDoesNotFollowItsOwnPromotedSite) {
   EXPECT_TRUE(SimStandby(*this, {.storage_nodes = 3}).goal_of_an_empty_host());
 }
 
+TEST_F(Owners, PromotionThatWasGivenUpIsNeverFinished) {
+  ASSERT_TRUE(standby.handover(true).ask());
+  ASSERT_TRUE(standby.handover(true).decide(standby.ticket));
+  restore_other();
+  ASSERT_TRUE(take_over(other));
+  append_to(other, "real", 3);
+  ASSERT_TRUE(catch_up(other));
+  run_both_for(3s);
+  for (const SimStandby::Machine& machine : standby.machines) {
+    EXPECT_EQ(machine.report.promotion, nullptr);
+    EXPECT_EQ(machine.position->restore, backup::last_restore_of(other.state()));
+  }
+}
+
 TEST_F(Owners, DamagedStepsThatTheClusterHasSeenStopNothing) {
   ASSERT_TRUE(standby.handover(false).ask());
   ASSERT_TRUE(backup::cancel_handover(bucket));

@@ -123,6 +123,12 @@ class Standby(OperatorCase):
         self.await_a_record_at(other)
         for node in self.cluster.nodes():
             os.kill(node["pid"], signal.SIGKILL)
+        command = [METALOG, "promote", self.place, f"--timeout={PATIENCE_S:.0f}", "--dir", other]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as interrupted:
+            assert interrupted.stdout is not None
+            self.assertTrue(any("is asked to stop" in line for line in interrupted.stdout))
+            interrupted.kill()
+        self.assertIn("stopped for a handover", self.at(other, "promote", self.place, "--check").stderr)
         self.assertIn("add --force", self.at(other, "promote", self.place, "--timeout=1").stderr)
         self.assertRegex(self.promote(other, standby, "--force"), r"through record \d+, as of 2")
         self.assertIn("Park Row", self.do_at(other, "read", "ann"))

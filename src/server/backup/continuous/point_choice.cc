@@ -55,12 +55,11 @@ Result<MaybePoint> of_the_owner(Bucket& bucket, const Place& place, std::optiona
         describe(**own))};
   }
   if (!upto) return own;
-  Result<MaybePoint> closer =
-      newest_among(bucket, place.lives, [&](const Life& /*life*/, Points& points) {
-        std::erase_if(points, [&](const PointName& point) {
-          return point.tail > *upto || (*own && point.tail <= (*own)->name.tail);
-        });
-      });
+  Result<MaybePoint> closer = newest_among(bucket, place.lives, [&](const Life& /*life*/, Points& points) {
+    std::erase_if(points, [&](const PointName& point) {
+      return point.tail > *upto || (*own && point.tail <= (*own)->name.tail);
+    });
+  });
   if (!closer) return closer;
   if (!*closer || (*own && continues((*closer)->state, place.history->newest()))) return own;
   return Failure{text("a history that has been abandoned comes closer to record ", *upto, ". For that, give ",

@@ -1,6 +1,7 @@
 #include "server/backup/standby/handover.h"
 
 #include <cerrno>
+#include <ranges>
 
 namespace metalog::backup {
 namespace {
@@ -37,14 +38,16 @@ Result<std::optional<HandoverStep>> fresh_decision(Bucket& bucket, const Goal& g
   return is_fresh ? std::optional(decisions->back()) : std::nullopt;
 }
 
-Status check_is_not_promoted(Bucket& bucket, const Place& place, const Site& site) {
-  IncarnationId row = place.steps.row;
-  for (auto life = place.lives.rbegin(); life != place.lives.rend(); ++life) {
-    if (life->is_damaged() || std::exchange(row, life->restore) == life->restore) continue;
-    const auto decisions = decisions_from(bucket, place, row);
+// A promotion that was given up isn't part of the goal's history.
+Status check_is_not_promoted(Bucket& bucket, const Goal& goal, const Site& site) {
+  IncarnationId row = goal.place.steps.row;
+  for (const Life& life : std::views::reverse(goal.place.lives)) {
+    if (life.is_damaged() || std::exchange(row, life.restore) == life.restore) continue;
+    const auto decisions = decisions_from(bucket, goal.place, row);
     if (!decisions) return decisions.failure();
     if (decisions->empty()) continue;
-    if (!site.sequencer_of(decisions->back())) break;
+    const HandoverStep& last = decisions->back();
+    if (!site.sequencer_of(last) || !goal.point.state.incarnations().knows(last.restore)) break;
     return Failure{
         text("this site has been promoted without this host, and the backup is now its own. So ", kRefill,
              ". If this is another site with the same names and addresses, add --same-names"),
@@ -66,7 +69,7 @@ Result<Goal> newest_point(Bucket& bucket, Place known) {
   for (;;) {
     Result<Place> place = read_place(bucket, std::move(known));
     if (!place) return place.failure();
-    if (place->lives.empty()) return Failure{"it holds no continuous backup"};
+    if (place->lives.empty() && !place->steps.claim) return Failure{"it holds no continuous backup"};
     auto point = place->history ? newest_whole_point(bucket, place->lives, *place->history)
                                 : std::optional<WholePoint>();
     if (!point) return point.failure();
@@ -92,7 +95,8 @@ Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Pos
   const auto missed = own ? decisions_from(bucket, goal->place, own->restore) : std::vector<HandoverStep>();
   if (!missed) return missed.failure();
   for (const HandoverStep& decision : *missed) {
-    if (site.sequencer_of(decision)) return decided_goal(bucket, decision);
+    if (site.sequencer_of(decision) && decision.restore == goal->place.steps.row)
+      return decided_goal(bucket, decision);
   }
   const auto fresh = fresh_decision(bucket, *goal);
   if (!fresh) return fresh.failure();
@@ -103,9 +107,9 @@ Result<Goal> find_goal(Bucket& bucket, const Site& site, const std::optional<Pos
         "host belongs to that site, give it the same file as the others",
         EBUSY};
   }
-  const Status is_new =
-      own || site.has_namesake() ? Status() : check_is_not_promoted(bucket, goal->place, site);
-  return is_new ? goal : is_new.failure();
+  if (site.has_namesake() || (own && own->restore == life.restore)) return goal;
+  const Status is_another = check_is_not_promoted(bucket, *goal, site);
+  return is_another ? goal : is_another.failure();
 }
 
 Result<Restorable> with_later_history(Bucket& bucket, const WholePoint& point, bool downloads) {

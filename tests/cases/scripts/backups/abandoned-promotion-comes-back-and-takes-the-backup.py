@@ -35,7 +35,7 @@ standby.wait()
 main.must("down")
 if not CONTROL:
     spare.must("promote", place, "--force")
-main.must("restore", place)
+main.must("restore", place, *([] if CONTROL else ["--take-over"]))
 main.must("up")
 given(len(append(main.url(), "late", 20)) == 20 and until(lambda: backed_up() == 30, 30), "no new backup")
 

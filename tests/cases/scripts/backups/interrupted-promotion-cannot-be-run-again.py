@@ -9,12 +9,14 @@ import time
 
 from kit.case import BIN, CONTROL, given, scratch, spawn, until, verdict
 from kit.hosts import Local
+from kit.standby import await_backup
 
 root = scratch()
 place = root + "/place"
 flags = ["--engines=1", "--cores=2", "--set=storage.segment=1MiB", f"--set=backup.url={place}"]
 old = Local(root + "/old", *flags, "--shards=2")
 old.must("append", "order/1", "paid")
+await_backup(place, 1)
 new = Local(root + "/new", start=False)
 spawn(BIN, "standby", place, "--dir", new.dir, *flags, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 given(until(lambda: new.run("promote", place, "--check")[0] == 0, 40, 0.3), "the standby didn't catch up")
