@@ -1,5 +1,6 @@
 // Who owns a backup's place, and which history is the real one. The random runs are in random_sites_test.cc.
 #include "backup/sim_standby.h"
+#include "support/seeds.h"
 
 namespace metalog::sim {
 namespace {
@@ -9,7 +10,7 @@ using Mode = SimStandby::Mode;
 
 class Owners : public testing::Test, public BucketRig {
  protected:
-  Owners() : BucketRig({.has_backup = true}) {
+  Owners() : BucketRig({.seed = story_seed(1), .has_backup = true}) {
     add_copiers();
     append("orders", 5);
     CHECK(standby.catch_up());
@@ -97,6 +98,7 @@ TEST_F(Owners, OriginalObjectsToACloneThatStartsFirst) {
   clone_folders(other);
   start_other();
   append_to(other, "drill");
+  ASSERT_TRUE(catch_up(other));
   append("orders", 10);
   run_both_for(3s);
   EXPECT_THAT(problem_of_first(), HasSubstr("--take-over"));

@@ -10,4 +10,4 @@
 
 **Cost:** `promote` must run on a host with a sequencer.
 
-**Test:** `Owners.SecondStandbyWithTheSameFileNeverStarts`, and the case `second-standby-is-promoted-unasked`.
+**Test:** The case `second-standby-is-promoted-unasked`. `Owners.SecondStandbyWithTheSameFileNeverStarts` checks only that the decision names the ticket, since the simulator has no such file.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** The case `unfinalized-site-serves-on-after-a-promotion`.
+**Test:** `OwnersBeforeFinalizing.*`, and the case `unfinalized-site-serves-on-after-a-promotion`.
