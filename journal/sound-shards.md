@@ -61,6 +61,8 @@ A file that is missing, lost, or fails a write is replaced by a rename. That nee
 ## The random runs and the model
 With the confirmation's rule taken out, seeds 33 and 102 of the first 103 read a record after its trim. With a panel of nine nodes again, seeds 47 and 717 of the first 720 freeze a sound shard. Both are simulated, at bf0b2984.
 
+Four of the 4,000 seeds from 83000000 then failed, since [other entries crowded the cuts out](bugs/ordering/other-entries-crowd-cuts-out-on-slow-disks.md). With that fixed they pass, and so do the 3,000 from 91000000. The cost of the larger writes hasn't been timed.
+
 `witnesses.pml` has the confirmations, and a witness that falls back to an older record. It fails without either rule, and holds with them in CI's searches and in one of 14.1M states. The choice of sets and the timers aren't modelled, since safety doesn't depend on them.
 
 ## Large cuts
