@@ -1,7 +1,7 @@
 #include "server/backup/continuous/place.h"
 
+#include <boost/range/adaptor/reversed.hpp>
 #include <cerrno>
-#include <ranges>
 
 namespace metalog::backup {
 namespace {
@@ -29,7 +29,7 @@ Result<MaybeState> newest_state_since(Bucket& bucket, const Life& life, const st
 // Release 0.6.0 wrote no claims. Its owner is whoever has written the newest point.
 Result<MaybeState> read_history(Bucket& bucket, const std::vector<Life>& lives, const Steps& steps) {
   const std::optional<Claim>& claim = steps.claim;
-  for (const Life& life : std::views::reverse(lives)) {
+  for (const Life& life : boost::adaptors::reverse(lives)) {
     if (life.is_damaged()) continue;
     if (!claim || life.restore == steps.row) {
       if (Result<MaybeState> state = newest_state_since(bucket, life, claim); !state || *state) return state;
@@ -102,7 +102,7 @@ Result<MaybeState> newest_state_of(Bucket& bucket, const Life& life) {
 Result<std::optional<WholePoint>> newest_whole_point(Bucket& bucket, const std::vector<Life>& lives,
                                                      const State& history, SeqNum upto) {
   const auto is_of_history = [&](const State& state) { return continues(history, state.newest()); };
-  for (const Life& life : std::views::reverse(lives)) {
+  for (const Life& life : boost::adaptors::reverse(lives)) {
     if (life.is_damaged() || !continues(history, life.begun)) continue;
     LifeReader reader(bucket, life);
     for (const bool lists_all : {false, true}) {

@@ -1,6 +1,6 @@
 #include "server/backup/continuous/point_choice.h"
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace metalog::backup {
 namespace {
@@ -12,7 +12,7 @@ using Points = std::vector<PointName>;
 Result<MaybePoint> newest_among(Bucket& bucket, const std::vector<Life>& lives,
                                 const std::function<void(const Life&, Points&)>& narrow,
                                 const LifeReader::Test& fits = nullptr) {
-  for (const Life& life : std::views::reverse(lives)) {
+  for (const Life& life : boost::adaptors::reverse(lives)) {
     if (life.is_damaged()) continue;
     Result<Points> points = list_points(bucket, life);
     if (!points) return points.failure();

@@ -1,7 +1,7 @@
 #include "server/backup/standby/handover.h"
 
+#include <boost/range/adaptor/reversed.hpp>
 #include <cerrno>
-#include <ranges>
 
 namespace metalog::backup {
 namespace {
@@ -41,7 +41,7 @@ Result<std::optional<HandoverStep>> fresh_decision(Bucket& bucket, const Goal& g
 // A promotion that was given up isn't part of the goal's history.
 Status check_is_not_promoted(Bucket& bucket, const Goal& goal, const Site& site) {
   IncarnationId row = goal.place.steps.row;
-  for (const Life& life : std::views::reverse(goal.place.lives)) {
+  for (const Life& life : boost::adaptors::reverse(goal.place.lives)) {
     if (life.is_damaged() || std::exchange(row, life.restore) == life.restore) continue;
     const auto decisions = decisions_from(bucket, goal.place, row);
     if (!decisions) return decisions.failure();
