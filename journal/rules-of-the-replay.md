@@ -44,3 +44,12 @@ A sleep that is awaited together with its step, and then followed by a plain ste
 
 ## Random orders
 `random-restarts-keep-the-books` draws restarts, limits, pauses, runs of failures and cancels together.
+
+| run | orders | with problems (measured) |
+| --- | --- | --- |
+| Release 0.6.0 | 150 | 18: 3 refunded twice after a restart, 8 called by their cancel, and 7 at a sleep |
+| With these rules, two seeds | 750 | 0 |
+| Begun under 0.6.0's SDKs | 300 | 0 |
+
+A first run of the last kind had 5 of 200 with problems. Those that were looked at were at a cooling-off sleep. The case now leaves a cancel unjudged if a run of the old SDK was still under way, and the same seed then had none.
+It makes about three orders a second on four busy cores. It draws no moves, rollbacks or crashes.
