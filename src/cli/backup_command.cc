@@ -65,8 +65,16 @@ Result<ClusterAccess> find_source(const BackupFlags& flags) {
   return cluster ? Result<ClusterAccess>(source_in(cluster->config())) : cluster.failure();
 }
 
+BackupConfig settings_of(const BackupFlags& flags) {
+  return settings_for(flags.config.empty()
+                          ? LocalCluster::config_file(flags.dir.empty() ? kDefaultClusterDir : flags.dir)
+                          : flags.config,
+                      flags.place);
+}
+
 Status run_follow(const BackupFlags& flags, const ClusterAccess& source, const BackupOptions& copying) {
   Config config;
+  config.backup = settings_of(flags);
   for (const auto& [name, value] : {std::pair("keep", flags.keep), {"sweep", flags.sweep}}) {
     if (Status set = value ? assign_setting(config, text("backup.", name, '=', *value)) : Status(); !set)
       return set;
@@ -83,14 +91,11 @@ Status run_follow(const BackupFlags& flags, const ClusterAccess& source, const B
               << (is_current ? " is up to date, and follows the log." : " has fallen behind the log.")
               << std::endl;
   };
-  return follow(source, flags.place, std::move(options));
+  return follow(source, config.backup.place, std::move(options));
 }
 
 Status run_take_over(const BackupFlags& flags, const ClusterAccess& source) {
-  const std::string file = flags.config.empty()
-                               ? LocalCluster::config_file(flags.dir.empty() ? kDefaultClusterDir : flags.dir)
-                               : flags.config;
-  if (Status taken = take_over(source, reached_as_in(file, flags.place)); !taken)
+  if (Status taken = take_over(source, settings_of(flags).place); !taken)
     return Failure{text("can't take ", flags.place.url, " over: ", taken.failure().message)};
   std::cout << flags.place.url << " now belongs to this cluster, whose backup goes on within ten seconds.\n";
   return {};
@@ -154,16 +159,22 @@ void add_backup_command(CLI::App& app) {
   flags->secret.add_to(command);
   command.add_option("--rate", flags->rate,
                      "The most that it takes from one storage loop in a second. Default: 6MiB or three "
-                     "times the log's growth, and more while the log is quiet or trims outrun it");
+                     "times the log's growth, and more while the log is quiet or trims outrun it. --follow "
+                     "has no limit by default");
   auto* follow =
       command.add_flag("--follow", flags->follow, "Keeps copying, so that any recent second can be restored");
   command
       .add_flag("--take-over", flags->takes_over,
                 "Only makes this cluster the owner of a continuous backup that another copy of it has")
       ->excludes(follow);
-  command.add_option("--keep", flags->keep, "How far back a restore can go (default 24h)")->needs(follow);
   command
-      .add_option("--sweep", flags->sweep, "How often erased bytes are taken out of the backup (default 24h)")
+      .add_option("--keep", flags->keep,
+                  "How far back a restore can go (default: the file's for this place, or 24h)")
+      ->needs(follow);
+  command
+      .add_option(
+          "--sweep", flags->sweep,
+          "How often erased bytes are taken out of the backup (default: the file's for this place, or 24h)")
       ->needs(follow);
   command.add_flag("--quick", flags->quick, "Checks only the sizes of the files that the folder has")
       ->excludes(follow);

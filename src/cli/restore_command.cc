@@ -167,8 +167,8 @@ class RestoreCommand {
         std::cout << "This begins a new restore. On the other hosts, add --join "
                   << format_restore_id(state->incarnations().current()) << source_.flags_to_join()
                   << std::endl;
-      Result<Disk*> folder =
-          source_.fetch(std::bind_front(&FolderRestore::needs, &folders), folders.scratch_folder(), line_);
+      Result<Disk*> folder = source_.fetch(std::bind_front(&FolderRestore::needs, &folders),
+                                           folders.scratch_folder(), folders.first_name(), line_);
       const Status added = folder ? source_.add_later_history(folders.old_metalogs()) : Status();
       return added ? folder : added.failure();
     };

@@ -48,7 +48,7 @@ class FolderSource final : public RestoreSource {
   }
 
   Result<Disk*> fetch(const std::function<bool(ShardId)>& /*is_wanted*/, const std::string& /*scratch*/,
-                      ProgressLine& /*line*/) override {
+                      const std::string& /*own_name*/, ProgressLine& /*line*/) override {
     return folder_.get();
   }
 
@@ -86,10 +86,11 @@ class BucketSource final : public RestoreSource {
   }
 
   Result<Disk*> fetch(const std::function<bool(ShardId)>& is_wanted, const std::string& scratch,
-                      ProgressLine& line) override {
-    const std::string& parent = flags_.scratch.empty() ? scratch : flags_.scratch;
-    path_ = fs::path(parent) / kDownloadFolder;
-    auto folder = empty_download_folder(parent);
+                      const std::string& own_name, ProgressLine& line) override {
+    // Hosts may name one mounted folder, whose locks don't part them.
+    path_ = flags_.scratch.empty() ? fs::path(scratch) / kDownloadFolder
+                                   : fs::path(flags_.scratch) / text(kDownloadFolder, '-', own_name);
+    auto folder = empty_download_folder(path_);
     if (!folder) return folder.failure();
     folder_ = std::move(*folder);
     const Status read = download(folder_.get(), is_wanted, line);

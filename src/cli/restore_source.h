@@ -34,9 +34,9 @@ class RestoreSource {
   // Reads all of it.
   virtual Status check(ProgressLine& line) = 0;
   // Gives a folder with those shards. What it downloads goes into `scratch`, unless the flags name another
-  // place, and is deleted with the source.
+  // place, where it bears `own_name`. It is deleted with the source.
   virtual Result<Disk*> fetch(const std::function<bool(ShardId)>& is_wanted, const std::string& scratch,
-                              ProgressLine& line) = 0;
+                              const std::string& own_name, ProgressLine& line) = 0;
   // After `fetch`.
   virtual Status add_later_history(backup::OldMetalogs& /*old*/) const { return {}; }
 

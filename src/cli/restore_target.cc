@@ -30,12 +30,20 @@ CLI::Option* TargetFlags::add_to(CLI::App& command, bool makes_cluster) {
   return file;
 }
 
-BucketPlace reached_as_in(const std::string& config_file, BucketPlace place) {
+BackupConfig settings_for(const std::string& config_file, const BucketPlace& place) {
+  const auto plain = [](const BucketPlace& own) {
+    std::error_code ignored;
+    const std::string url =
+        own.is_s3() ? own.url : std::filesystem::weakly_canonical(own.url, ignored).string();
+    return url.substr(0, url.find_last_not_of('/') + 1);
+  };
   const Result<Config> own = load_config(config_file);
-  if (!own || own->backup.place.url != place.url) return place;
-  if (place.endpoint.empty()) place.endpoint = own->backup.place.endpoint;
-  if (place.region.empty()) place.region = own->backup.place.region;
-  return place;
+  const bool is_own = own && !own->backup.place.url.empty() && plain(own->backup_place()) == plain(place);
+  BackupConfig settings = is_own ? own->backup : BackupConfig();
+  settings.place.url = place.url;
+  if (!place.endpoint.empty()) settings.place.endpoint = place.endpoint;
+  if (!place.region.empty()) settings.place.region = place.region;
+  return settings;
 }
 
 Result<LocalCluster> TargetFlags::open_or_create_for(const State& cut) const {

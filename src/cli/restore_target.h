@@ -10,15 +10,15 @@
 
 namespace metalog::cli {
 
-// A cluster's file says how to reach its own backup.
-BucketPlace reached_as_in(const std::string& config_file, BucketPlace place);
+// A cluster's file says how to reach its own backup, and how long that keeps its points.
+BackupConfig settings_for(const std::string& config_file, const BucketPlace& place);
 
 struct TargetFlags {
   // Returns the option --config. Without `makes_cluster`, there are no flags for a shape.
   CLI::Option* add_to(CLI::App& command, bool makes_cluster = true);
 
   std::string config_file() const { return config.empty() ? LocalCluster::config_file(dir) : config; }
-  BucketPlace reachable_place() const { return reached_as_in(config_file(), place); }
+  BucketPlace reachable_place() const { return settings_for(config_file(), place).place; }
   // A new one gets the backup's shards and f, but not yet its ID.
   Result<LocalCluster> open_or_create_for(const State& cut) const;
   // Those that keep data: all of a local cluster, and otherwise this machine's or the named ones.

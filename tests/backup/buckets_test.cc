@@ -143,6 +143,28 @@ TEST_F(ScriptedS3, TakesNoOtherAnswerForAMissingKeyOrAnEmptyFolder) {
   EXPECT_FALSE(bucket->list("folder", "", 1));
 }
 
+TEST_F(ScriptedS3, SaysThatABusyStoreIsWorthARepeat) {
+  script->answers = {{503}, {0, "no answer"}, {403}};
+  for (const int error : {ETIMEDOUT, ETIMEDOUT, EIO})
+    EXPECT_EQ(bucket->get("key", Bucket::kWhole).failure().error_number, error);
+}
+
+TEST_F(ScriptedS3, DeletesPlainlyInAStoreThatNamesVersionsAndListsNone) {
+  const S3Response named{.status = 200, .has_version = true};
+  script->answers = {named, {501}, {204}, named, {204}};
+  for (int round = 0; round < 2; ++round) EXPECT_TRUE(bucket->put("key", "", "") && bucket->remove("key"));
+  EXPECT_EQ(script->paths.size(), 5);
+  EXPECT_EQ(script->paths[2], script->paths[0]);
+}
+
+TEST_F(ScriptedS3, TriesAVersionWithoutQuotesUnlessTheStoreHasTakenThem) {
+  script->answers = {{412}, {200}, {200}, {412}};
+  EXPECT_TRUE(bucket->put("key", "", "\"v\""));
+  EXPECT_EQ(script->headers["If-Match"], "v");
+  EXPECT_TRUE(bucket->put("key", "", "\"v\""));
+  EXPECT_EQ(bucket->put("key", "", "\"v\"").failure().error_number, EEXIST);
+}
+
 TEST_F(ScriptedS3, ListsPastAShortPage) {
   script->answers = {
       {200, "",

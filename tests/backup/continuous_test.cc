@@ -80,6 +80,7 @@ TEST_F(Continuous, KeepsToNoRateButAFixedOne) {
   copier.crash();
   copier.boot();
   cluster.run_for(2s);
+  ASSERT_TRUE(find());
   EXPECT_EQ(find()->name().tail, client().tail());
 }
 
@@ -118,9 +119,16 @@ TEST_F(ContinuousWithSlowBases, CopiesEachOnlyOnceThoughTrimsPassIt) {
 }
 
 TEST_F(ContinuousWithSlowBases, KnowsNoLagWhileNoPointIsWhole) {
+  const auto drop_log = [this] {
+    return cluster.drop({.types = {storage::Pulled::kType}, .to = {copiers.begin(), copiers.end()}});
+  };
+  // The bases pass all that the streams first set out to copy.
+  const size_t unanswered = drop_log();
   cluster.run_for(10s);
-  ASSERT_LT(bucket.size_bytes(), kHeldBytes);
-  cluster.drop({.types = {storage::Pulled::kType}, .to = {copiers.begin(), copiers.end()}});
+  for (int round = 0; round < 40; ++round) work();
+  cluster.network().remove_filter(unanswered);
+  cluster.run_for(8s);
+  drop_log();
   for (ShardId shard = 0; shard < kShards; ++shard) append(cluster.tag_on(shard), 1, 10);
   cluster.run_for(90s);
   ASSERT_GT(bucket.size_bytes(), kShards * kHeldBytes);
@@ -321,6 +329,29 @@ TEST_F(Continuous, RefusesAStoreThatIgnoresConditions) {
   cluster.run_for(1s);
   EXPECT_THAT(report_of(copier).problem, HasSubstr("ignores the conditions"));
   EXPECT_THAT(bucket.objects, IsEmpty());
+}
+
+TEST_F(Continuous, ProbesThatFailDoNotPileUp) {
+  bucket.faults.lost_answer_chance = 1;
+  add_copier();
+  cluster.run_for(20s);
+  EXPECT_LE(bucket.keys_with("probes/").size(), 1);
+  bucket.heal();
+  ASSERT_TRUE(catch_up());
+  EXPECT_THAT(bucket.keys_with("probes/"), IsEmpty());
+}
+
+TEST_F(Continuous, DownloadOutwaitsABusyStore) {
+  add_copier();
+  for (int round = 0; round < 5; ++round, cluster.run_for(continuous.interval)) append(cluster.tag_on(0), 1);
+  ASSERT_TRUE(catch_up());
+  copiers[0]->crash();
+  const auto point = backup::Restorable::find(bucket, {});
+  const auto slow_down = [this](uint64_t done, uint64_t /*total*/) {
+    bucket.faults.busy_reads = done == 2 ? 2 : 0;
+  };
+  bucket.faults.busy_reads = 1;
+  EXPECT_TRUE(point->download({nullptr, [](ShardId) { return true; }, slow_down}));
 }
 
 TEST_F(Continuous, LeavesAnotherClustersBackupAlone) {

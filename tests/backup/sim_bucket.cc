@@ -31,6 +31,10 @@ Status SimBucket::change(const std::function<Status()>& apply) {
 Result<backup::Stored> SimBucket::get(const std::string& key, uint64_t first_bytes) {
   ++reads;
   if (Status admitted = admit(); !admitted) return admitted.failure();
+  if (faults.busy_reads > 0) {
+    --faults.busy_reads;
+    return Failure{"slow down", ETIMEDOUT};
+  }
   if (key == faults.unreadable_key) return Failure{"the object is archived", EIO};
   const auto found = objects.find(key);
   if (found == objects.end()) return Failure{"no such key", ENOENT};

@@ -20,6 +20,7 @@ class SimBucket final : public backup::Bucket {
     bool ignores_conditions = false;
     bool refuses_erasures = false;
     std::string unreadable_key;
+    unsigned busy_reads = 0;
   };
 
   explicit SimBucket(uint64_t seed) : random_(seed) {}

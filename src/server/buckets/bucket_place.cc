@@ -29,7 +29,8 @@ std::string first_set(const std::string& written, std::initializer_list<const ch
   return "";
 }
 
-Result<std::unique_ptr<S3Transport>> load_transport(const std::string& endpoint, const std::string& region) {
+template <class Function>
+Result<Function*> from_plugin(const char* name) {
   std::error_code ignored;
   const std::string plugin =
       std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path().parent_path() /
@@ -39,13 +40,28 @@ Result<std::unique_ptr<S3Transport>> load_transport(const std::string& endpoint,
                         ". Use the Debian package, or install micromamba and run `make build`")};
   }
   void* library = dlopen(plugin.c_str(), RTLD_NOW | RTLD_LOCAL);
-  void* symbol = library == nullptr ? nullptr : dlsym(library, "metalog_open_s3");
+  void* symbol = library == nullptr ? nullptr : dlsym(library, name);
   if (symbol == nullptr)
     return Failure{text("can't load S3's plugin: ", dlerror())};  // NOLINT(concurrency-mt-unsafe)
+  return reinterpret_cast<Function*>(symbol);
+}
+
+Result<std::string> region_of(const BucketPlace& place) {
+  std::string region = first_set(place.region, {"AWS_REGION", "AWS_DEFAULT_REGION"});
+  if (!region.empty()) return region;
+  const auto read_profile = from_plugin<decltype(metalog_profile_region)>("metalog_profile_region");
+  if (!read_profile) return read_profile.failure();
+  region = (*read_profile)();
+  return region.empty() ? "us-east-1" : region;
+}
+
+Result<std::unique_ptr<S3Transport>> load_transport(const std::string& endpoint, const std::string& region) {
+  const auto open = from_plugin<decltype(metalog_open_s3)>("metalog_open_s3");
+  if (!open) return open.failure();
   const std::string ca_file = first_set("", {"AWS_CA_BUNDLE"});
   const char* error = "";
-  std::unique_ptr<S3Transport> transport(reinterpret_cast<decltype(&metalog_open_s3)>(symbol)(
-      endpoint.c_str(), region.c_str(), ca_file.empty() ? nullptr : ca_file.c_str(), &error));
+  std::unique_ptr<S3Transport> transport(
+      (*open)(endpoint.c_str(), region.c_str(), ca_file.empty() ? nullptr : ca_file.c_str(), &error));
   if (!transport)
     return Failure{text("can't set up S3", ca_file.empty() ? "" : " with AWS_CA_BUNDLE", ": ", error)};
   return transport;
@@ -71,8 +87,9 @@ std::string flaw_of_s3_region(Bytes region) {
 
 Result<std::unique_ptr<backup::Bucket>> open_bucket(const BucketPlace& place) {
   if (!place.is_s3()) return make_folder_bucket(place.url);
-  std::string region = first_set(place.region, {"AWS_REGION", "AWS_DEFAULT_REGION"});
-  if (region.empty()) region = "us-east-1";
+  const Result<std::string> found = region_of(place);
+  if (!found) return found.failure();
+  const std::string& region = *found;
   std::string endpoint = first_set(place.endpoint, {"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
   for (const auto& [what, flaw] : {std::pair("URL", flaw_of_bucket_url(place.url)),
                                    {"region", flaw_of_s3_region(region)},

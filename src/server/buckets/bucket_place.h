@@ -18,7 +18,7 @@ struct BucketPlace {
   bool is_s3() const { return url.starts_with("s3://"); }
 
   std::string url;  // s3://BUCKET/PREFIX, or a folder's path.
-  // These two are for S3. If they are empty, AWS's environment variables count.
+  // These two are for S3. If they are empty, AWS's variables count, and its profile's region.
   std::string endpoint;
   std::string region;
 };

@@ -78,6 +78,15 @@ std::string code_of(const S3Response& response) {
   return code;
 }
 
+int error_of(int status, const std::string& code) {
+  if (code == "NoSuchKey") return ENOENT;
+  if (code.ends_with("Digest") || code.ends_with("ChecksumMismatch")) return EILSEQ;
+  if (status == 412) return EEXIST;
+  if (status == 416) return ERANGE;
+  if (status == 501) return ENOSYS;
+  return status == 429 || status >= 500 ? ETIMEDOUT : EIO;
+}
+
 class S3Bucket final : public backup::Bucket {
  public:
   S3Bucket(std::unique_ptr<S3Transport> transport, std::string endpoint, Bytes path)
@@ -102,8 +111,13 @@ class S3Bucket final : public backup::Bucket {
 
   Status put(const std::string& key, Bytes bytes, const std::string& version) override {
     const bool by_crc = bytes.size() >= kLeastBytesForCrc && checks_crc();
-    const Result<S3Response> response =
-        send_put(key, bytes, version, by_crc ? std::optional(transport_->crc32c(bytes)) : std::nullopt);
+    const auto crc = by_crc ? std::optional(transport_->crc32c(bytes)) : std::nullopt;
+    Result<S3Response> response = send_put(key, bytes, version, crc);
+    if (response && !version.empty()) takes_quoted_versions_ = true;
+    // Ceph refuses the quotes that it has put round a version itself. The probe shows if it obeys the rest.
+    if (!response && response.failure().error_number == EEXIST && !takes_quoted_versions_ &&
+        version.size() > 2 && version.starts_with('"') && version.ends_with('"'))
+      response = send_put(key, bytes, version.substr(1, version.size() - 2), crc);
     if (response) return {};
     return response.failure().error_number == ENOENT ? Failure{response.failure().message, EEXIST}
                                                      : response.failure();
@@ -170,11 +184,11 @@ class S3Bucket final : public backup::Bucket {
       const std::string key = text("probes/crc-", std::hex, random(), random());
       const std::string bytes(ChunkedBody::kChunkBytes + 1, 'p');
       const uint32_t crc = transport_->crc32c(bytes);
-      const auto error_of = [&](uint32_t claimed) {
+      const auto error_for = [&](uint32_t claimed) {
         const Result<S3Response> response = send_put(key, bytes, "", claimed);
         return response ? 0 : response.failure().error_number;
       };
-      if (error_of(~crc) == EILSEQ && error_of(crc) == 0 && error_of(crc) == EEXIST) {
+      if (error_for(~crc) == EILSEQ && error_for(crc) == 0 && error_for(crc) == EEXIST) {
         const Result<Stored> stored = get(key, kWhole);
         checks_crc_ = stored && stored->bytes == bytes;
       }
@@ -185,26 +199,23 @@ class S3Bucket final : public backup::Bucket {
 
   Result<S3Response> perform(const S3Request& request) {
     S3Response response = transport_->perform(request);
-    if (response.has_version) keeps_versions_ = true;
+    if (response.has_version && !lists_no_versions_) keeps_versions_ = true;
     if (response.status >= 200 && response.status < 300) return response;
     if (response.status == 0)
-      return Failure{text(describe(), request.operation, " failed: ", response.error), EIO};
+      return Failure{text(describe(), request.operation, " failed: ", response.error), ETIMEDOUT};
     const std::string code = code_of(response);
-    const int error = code == "NoSuchKey"                                              ? ENOENT
-                      : response.status == 412                                         ? EEXIST
-                      : response.status == 416                                         ? ERANGE
-                      : code.ends_with("Digest") || code.ends_with("ChecksumMismatch") ? EILSEQ
-                                                                                       : EIO;
     const auto* cause = std::ranges::find(kCauses, code, &Cause::code);
     return Failure{text(describe(), cause == kCauses.end() ? "the store refused" : cause->meaning, " (",
                         request.operation, " got ", response.status, code.empty() ? "" : " ", code, ')'),
-                   error};
+                   error_of(response.status, code)};
   }
 
   Result<Xml> ask(const char* operation, const std::string& query, const char* root) {
     const Result<S3Response> response =
         perform({operation, "GET", text('/', name_, '?', query), {}, {}, kPatience});
-    if (!response) return Failure{response.failure().message, EIO};
+    if (!response)
+      return response.failure().error_number == ENOENT ? Failure{response.failure().message, EIO}
+                                                       : response.failure();
     std::optional<Xml> answer = parse(response->body, root);
     if (!answer)
       return Failure{text(describe(), "its answer to ", operation, " isn't that of an S3 store"), EIO};
@@ -220,6 +231,12 @@ class S3Bucket final : public backup::Bucket {
   Status remove_versions(const std::string& key, bool newest_too) {
     const Result<Xml> page = ask("ListObjectVersions", text("prefix=", escaped(prefix_ + key), "&versions="),
                                  "ListVersionsResult");
+    // Cloudflare's R2 names a version for each put, and keeps none.
+    if (!page && page.failure().error_number == ENOSYS) {
+      lists_no_versions_ = true;
+      keeps_versions_ = false;
+      return newest_too ? send_delete(path_of(key)) : Status();
+    }
     if (!page) return page.failure();
     for (const bool newest : {false, true}) {
       for (const auto& [element, item] : *page) {
@@ -240,6 +257,8 @@ class S3Bucket final : public backup::Bucket {
   const std::string name_;
   std::string prefix_;
   std::atomic<bool> keeps_versions_ = false;
+  std::atomic<bool> lists_no_versions_ = false;
+  std::atomic<bool> takes_quoted_versions_ = false;
   std::once_flag crc_was_tried_;
   bool checks_crc_ = false;
 };

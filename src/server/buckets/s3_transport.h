@@ -39,6 +39,9 @@ class S3Transport {
   virtual void cancel() = 0;
 };
 
+// The region of AWS's chosen profile, or nothing. It lasts until the thread's next call.
+extern "C" const char* metalog_profile_region();
+
 // Null if it fails, with a reason that the caller doesn't free. Credentials come from AWS's usual chain.
 extern "C" S3Transport* metalog_open_s3(const char* endpoint, const char* region, const char* ca_file,
                                         const char** error);

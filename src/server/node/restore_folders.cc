@@ -122,8 +122,8 @@ Status make_owned_folders(const fs::path& path) {
   return status ? take_parents_owner(path) : status;
 }
 
-Result<std::unique_ptr<RealDisk>> empty_download_folder(const std::string& scratch) {
-  auto folder = RealDisk::in_folder(fs::path(scratch) / kDownloadFolder);
+Result<std::unique_ptr<RealDisk>> empty_download_folder(const std::string& path) {
+  auto folder = RealDisk::in_folder(path);
   if (!folder) return folder;
   const auto names = (*folder)->list();
   if (!names) return names.failure();

@@ -27,9 +27,9 @@ Status remove_folder(const std::string& path);
 Status make_owned_folders(const std::filesystem::path& path);
 // Only root may be able to read a backup, while the nodes run as the user who owns their folders.
 Status take_parents_owner(const std::filesystem::path& path);
-// For the download of a point, within that folder. What an interrupted restore has left there is deleted.
+// For the download of a point. What an interrupted restore has left there is deleted.
 inline constexpr const char* kDownloadFolder = "metalog-download";
-Result<std::unique_ptr<RealDisk>> empty_download_folder(const std::string& scratch);
+Result<std::unique_ptr<RealDisk>> empty_download_folder(const std::string& path);
 // Takes a stopped node's folder, and makes it if need be.
 Result<Fd> lock_node(const Config& config, const NodeConfig& node);
 
@@ -55,6 +55,7 @@ class FolderRestore {
   bool needs(ShardId shard) const;
   // On the disk of a storage node, if there is one.
   std::string scratch_folder() const;
+  const std::string& first_name() const { return nodes_.front().name; }
   // The erasures and fences that the new data carries. `build` adds what the nodes' earlier data says.
   backup::OldMetalogs& old_metalogs() { return old_metalogs_; }
   // Swaps the new data in, and returns the folders that now have the old.

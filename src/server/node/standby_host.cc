@@ -154,7 +154,7 @@ class StandbyHost {
                           true);
     std::unique_ptr<RealDisk> download;
     const auto fetch = [&]() -> Result<Disk*> {
-      auto folder = empty_download_folder(folders.scratch_folder());
+      auto folder = empty_download_folder(text(folders.scratch_folder(), '/', kDownloadFolder));
       if (!folder) return folder.failure();
       download = std::move(*folder);
       auto fetched = point.download({download.get(), std::bind_front(&FolderRestore::needs, &folders)});

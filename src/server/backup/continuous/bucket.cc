@@ -36,7 +36,7 @@ Status probe(Bucket& bucket, uint64_t random_id) {
     return expect_refusal(bucket.put(key, "fourth", first->version));
   };
   const Status obeys = try_conditions();
-  const Status removed = obeys || obeys.failure().error_number == 0 ? bucket.remove(key) : Status();
+  const Status removed = obeys || obeys.failure().error_number != ETIMEDOUT ? bucket.remove(key) : Status();
   return obeys ? removed : obeys;
 }
 

@@ -1,6 +1,6 @@
 // An object store, or a folder that acts as one. A key is a path with slashes. All calls block, and any
 // threads may make them at once. Each sees what earlier ones have done. A change that fails may still happen,
-// also later.
+// also later. ETIMEDOUT means that the store is busy or gave no answer, so that a repeat may succeed.
 #pragma once
 
 #include <string>
@@ -46,7 +46,8 @@ class Bucket {
 
 // As `put` for a missing key. It also succeeds if an earlier attempt has stored the same bytes.
 Status create(Bucket& bucket, const std::string& key, Bytes bytes);
-// Fails unless the store obeys the conditions of `put`, and lets objects be listed and removed.
+// Fails unless the store obeys the conditions of `put`, and lets objects be listed and removed. Attempts with
+// one ID leave at most one object behind.
 Status probe(Bucket& bucket, uint64_t random_id);
 Result<std::vector<std::string>> list_all(Bucket& bucket, const std::string& folder, std::string after = "");
 // Removes the first names that follow `after`, and says whether more may be left.

@@ -3,11 +3,31 @@
 #include <cerrno>
 #include <deque>
 #include <future>
+#include <thread>
 
+#include "common/base/backoff.h"
 #include "server/backup/pieces.h"
 
 namespace metalog::backup {
 namespace {
+
+constexpr Duration kPatience = 5min;
+constexpr Duration kFirstPause = 100ms;
+constexpr unsigned kMaxDoublings = 6;
+
+bool is_worth_repeating(const Result<Object>& object) {
+  return !object && object.failure().error_number == ETIMEDOUT;
+}
+
+// A download that fails begins anew, so it outwaits a store that is busy.
+Result<Object> patiently(const std::function<Result<Object>()>& read) {
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  for (unsigned failures = 0;; ++failures) {
+    Result<Object> object = read();
+    if (!is_worth_repeating(object) || std::chrono::steady_clock::now() >= deadline) return object;
+    std::this_thread::sleep_for(doubled(kFirstPause, failures, kMaxDoublings));
+  }
+}
 
 // One shard's chunks, in the order of their objects.
 class Assembly {
@@ -152,9 +172,9 @@ class Download {
           bases[chunk.shard] = decode<Base>(chunk.body);
         return Status();
       };
-      if (Status read = take(stream, read_object(bucket_, point_.life, stream, number, Upto::kChunks), note);
-          !read)
-        return read;
+      const auto object = patiently(
+          std::bind_front(read_object, std::ref(bucket_), point_.life, stream, number, Upto::kChunks));
+      if (Status read = take(stream, object, note); !read) return read;
       for (auto& [shard, base] : bases) {
         if (!base) return damage(shard);
         std::ranges::copy(base->erased_tags, std::back_inserter(manifest_.erased_tags));
@@ -179,10 +199,19 @@ class Download {
     std::deque<std::future<Result<Object>>> ahead;
     for (uint64_t next = part.based.needed.first_object; next <= part.last_object || !ahead.empty();
          ahead.pop_front()) {
-      for (; next <= part.last_object && ahead.size() <= bucket_.reads_ahead(); ++next)
+      for (; next <= part.last_object && ahead.size() <= reads_ahead_; ++next)
         ahead.push_back(std::async(launch, &Download::read_wanted, this, stream, next));
       const auto add = [this](const Chunk& chunk) { return shards_.at(chunk.shard).add(chunk); };
-      if (Status status = take(stream, ahead.front().get(), add); !status) return status;
+      Result<Object> object = ahead.front().get();
+      // On a slow link, each of many reads at once takes longer than a request may.
+      if (is_worth_repeating(object)) {
+        const uint64_t number = next - ahead.size();
+        reads_ahead_ /= 2;
+        ahead.resize(1);
+        next = number + 1;
+        object = patiently([&] { return read_wanted(stream, number); });
+      }
+      if (Status status = take(stream, object, add); !status) return status;
       if (options_.on_progress) options_.on_progress(++done_, total_);
     }
     return {};
@@ -195,6 +224,7 @@ class Download {
   Manifest& manifest_;
   std::map<ShardId, Assembly> shards_;
   std::map<uint32_t, std::string> losses_;  // The first of each stream.
+  size_t reads_ahead_ = bucket_.reads_ahead();
   uint64_t done_ = 0;
   uint64_t total_ = 0;
 };

@@ -84,17 +84,15 @@ void LifeChooser::start_survey() {
   // A cluster that has claimed had its place, which an empty mount point must not pass for. A person has just
   // named that of `backup --follow`.
   const bool makes_place = !has_probed_ && (options_.node.empty() || feed_.state().handover().step == 0);
-  task_.start(
-      [bucket = options_.bucket, row = last_restore_of(feed_.state()), makes_place,
-       id = has_probed_ ? std::nullopt : std::optional(env_.random.next())] {
-        return survey(*bucket, row, id, makes_place);
-      },
-      [this](Survey found) {
-        has_probed_ = true;
-        survey_ = std::move(found);
-        // The State must know all that the bucket's writers knew.
-        barrier_ = feed_.request_barrier();
-      });
+  task_.start([bucket = options_.bucket, row = last_restore_of(feed_.state()), makes_place,
+               id = has_probed_ ? std::nullopt
+                                : std::optional(probe_id_)] { return survey(*bucket, row, id, makes_place); },
+              [this](Survey found) {
+                has_probed_ = true;
+                survey_ = std::move(found);
+                // The State must know all that the bucket's writers knew.
+                barrier_ = feed_.request_barrier();
+              });
 }
 
 std::string LifeChooser::refusal_of(const Place& place) const {

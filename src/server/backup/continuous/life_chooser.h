@@ -51,6 +51,7 @@ class LifeChooser {
   Feed& feed_;
   const Shared& shared_;
   Task task_{env_};
+  const uint64_t probe_id_ = env_.random.next();
   bool has_probed_ = false;
   Time survey_at_{};
   uint64_t compacted_before_survey_ = 0;

@@ -1,6 +1,7 @@
 // The S3Transport of aws-c-s3.
 #include <aws/auth/credentials.h>
 #include <aws/checksums/crc.h>
+#include <aws/common/string.h>
 #include <aws/common/uri.h>
 #include <aws/http/request_response.h>
 #include <aws/io/channel_bootstrap.h>
@@ -9,6 +10,7 @@
 #include <aws/io/retry_strategy.h>
 #include <aws/io/tls_channel_handler.h>
 #include <aws/s3/s3_client.h>
+#include <aws/sdkutils/aws_profile.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -214,6 +216,23 @@ class Transport final : public S3Transport {
 };
 
 }  // namespace
+
+const char* metalog_profile_region() {
+  using String = Owned<aws_string, aws_string_destroy>;
+  aws_allocator* memory = aws_default_allocator();
+  const String file(aws_get_config_file_path(memory, nullptr));
+  const String name(aws_get_profile_name(memory, nullptr));
+  const String key(aws_string_new_from_c_str(memory, "region"));
+  const Owned<aws_profile_collection, aws_profile_collection_release> profiles(
+      file && name ? aws_profile_collection_new_from_file(memory, file.get(), AWS_PST_CONFIG) : nullptr);
+  const aws_profile* profile =
+      profiles ? aws_profile_collection_get_profile(profiles.get(), name.get()) : nullptr;
+  const aws_profile_property* found =
+      profile != nullptr ? aws_profile_get_property(profile, key.get()) : nullptr;
+  thread_local std::string region;
+  region = found != nullptr ? aws_string_c_str(aws_profile_property_get_value(found)) : "";
+  return region.c_str();
+}
 
 S3Transport* metalog_open_s3(const char* endpoint, const char* region, const char* ca_file,
                              const char** error) {
