@@ -103,6 +103,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [standby](standby.md): Ordinary storage loops that follow the bucket, and a handover through it.
 - [kubernetes](kubernetes.md): One StatefulSet, zones by volumes, and what its probes wait for.
 - [one-owner](one-owner.md): One chain of steps says which copy of a cluster owns the backup, and which history is real.
+- [copies](copies.md): Streams with no pace, what proves a backup, and deleting what no sweep walks.
 - [one-cut](one-cut.md): Ending a backup at an exact cut while erasures never let up.
 - [open-bugs-of-the-log](open-bugs-of-the-log.md): Options for the bugs of the log that are still open.
 

@@ -173,6 +173,15 @@ TEST_F(Continuous, SoonMissesOneLostObjectOfMany) {
   expect_exact_point();
 }
 
+TEST_F(Continuous, RemovesAbandonedDraftsInEachUpkeep) {
+  continuous.sweep_interval = 1s;
+  add_copier();
+  ASSERT_TRUE(catch_up());
+  bucket.objects["drafts/1"] = "home of ann";
+  cluster.run_for(2s);
+  EXPECT_FALSE(bucket.has_bytes("home of ann"));
+}
+
 TEST_F(Continuous, LeavesASingleBackupsFolderAlone) {
   bucket.objects[backup::kManifestName] = "single";
   const Host& copier = add_copier();

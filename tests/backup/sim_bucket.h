@@ -34,6 +34,10 @@ class SimBucket final : public backup::Bucket {
     ++places_made;
     return {};
   }
+  Status remove_abandoned() override {
+    std::erase_if(objects, [](const auto& item) { return item.first.starts_with("drafts/"); });
+    return {};
+  }
   size_t reads_ahead() const override { return 0; }
 
   // Ends the faults, and lets the late changes happen.

@@ -10,4 +10,4 @@
 
 **Cost:** A sync for each deletion.
 
-**Test:** `FolderBucket.RemovesOnlyOldDrafts`, and the case `killed-put-keeps-erased-data-in-the-folder`.
+**Test:** `FolderBucket.RemovesOnlyOldDrafts` and `Continuous.RemovesAbandonedDraftsInEachUpkeep`, and the case `killed-put-keeps-erased-data-in-the-folder`.
