@@ -163,6 +163,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [cheaper-objects](cheaper-objects.md): Where a key's operation and a job spend their CPU, what halved that, and many jobs in one call.
 - [one-reducer-in-a-turn](one-reducer-in-a-turn.md): Why only callers with the same code run each other's operations, and what that costs a hot key.
 - [attempts-on-a-slow-log](attempts-on-a-slow-log.md): How a commit and a `take` outlast the timeout of their first attempt.
+- [the-logs-time](the-logs-time.md): Why idle times and schedules take "now" from a record, and not from an engine's clock.
 - [sealed-restarts](sealed-restarts.md): Whose word counts when an erasure looks for a workflow's copies.
 - [parked-jobs](parked-jobs.md): Keeping jobs that await a retry out of a queue's value.
 - [shared-state](shared-state.md): Combining a busy key's operations in the engine, and transactions, queues and locks on top of the log.

@@ -32,7 +32,10 @@ READ, APPEND = BOTH | {"read"}, BOTH | {"append"}
 NEW, TAIL, STARTED, FAILED, VERSIONED, TURN, FENCE = (object() for _ in range(7))
 COMMIT = '{"states": [1], "operations": [{"id": "c", "op": 1, "answer": 1}]}'
 SANDBOX_ONLY = "GET clock", "POST clock/advance"
-REGISTRY, SCHEDULES = "$workflows/functions", ("$workflows/schedules/a/", "$workflows/scheduling")
+REGISTRY, SCHEDULES = (
+    "$workflows/functions",
+    ("$workflows/schedules/a/", "$workflows/scheduling", "$workflows/clock"),
+)
 
 
 class Row(NamedTuple):

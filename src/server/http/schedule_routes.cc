@@ -6,6 +6,7 @@
 #include "server/http/dating.h"
 #include "server/http/workflow_finder.h"
 #include "server/workflows/base/fan_out.h"
+#include "server/workflows/base/log_time.h"
 #include "server/workflows/schedules/schedule_watch.h"
 
 namespace metalog::http {
@@ -19,7 +20,8 @@ constexpr size_t kMostPrefixBytes = 200;
 constexpr size_t kMostRows = 50;
 constexpr uint32_t kLongestCatchUpSeconds = 1'000'000'000;
 
-int64_t now_s() { return static_cast<int64_t>(unix_time_ms() / 1000); }
+// The scheduler goes by the log's time, so a change must too.
+using ChangeAt = std::function<Reply<dispatcher::ScheduleChange>(int64_t now_s)>;
 
 std::string json_of(Bytes prefix, const Schedule& schedule) {
   const auto or_null = [](auto number) { return number > 0 ? text(number) : "null"; };
@@ -39,7 +41,7 @@ std::shared_ptr<dispatcher::Log> begin_log(const ServerOptions& options, Exchang
   return dated_log(*session, exchange);
 }
 
-void change(const ServerOptions& options, Exchange& exchange, const Reply<dispatcher::ScheduleChange>& how) {
+void change(const ServerOptions& options, Exchange& exchange, const ChangeAt& change_at) {
   const std::string prefix = exchange.query.take_needed("prefix");
   if (prefix.size() > kMostPrefixBytes || prefix.starts_with('$') || broken_tag_limit(prefix + '.'))
     exchange.query.fail(text("a schedule's prefix is a tag of at most ", kMostPrefixBytes,
@@ -56,12 +58,16 @@ void change(const ServerOptions& options, Exchange& exchange, const Reply<dispat
     return exchange.respond(
         failure(client::ErrorCode::kForbidden,
                 "a token that names a tenant needs the admin right to change a schedule"));
-  if (!how) return exchange.respond(failure(how.error()));
-  change_schedule(
-      *log, prefix, key.empty() ? text(random_id()) : key, *how,
-      announcing(*log, text(random_id()), exchange.answer([log, prefix](const MaybeSchedule& schedule) {
-        return Response{200, schedule ? json_of(prefix, *schedule) : "{}"};
-      })));
+  const client::Callback<MaybeSchedule> done = exchange.answer([log, prefix](const MaybeSchedule& schedule) {
+    return Response{200, schedule ? json_of(prefix, *schedule) : "{}"};
+  });
+  read_log_time(*log, [=](const Reply<uint64_t>& now_ms) {
+    if (!now_ms) return done(now_ms.error());
+    const Reply<dispatcher::ScheduleChange> how = change_at(static_cast<int64_t>(*now_ms / 1000));
+    if (!how) return done(how.error());
+    change_schedule(*log, prefix, key.empty() ? text(random_id()) : key, *how,
+                    announcing(*log, text(random_id()), done));
+  });
 }
 
 void set_schedule(const ServerOptions& options, Exchange& exchange) {
@@ -72,22 +78,24 @@ void set_schedule(const ServerOptions& options, Exchange& exchange) {
     settings.catch_up_s = *catch_up / 1s;
     if (settings.catch_up_s == 0) query.fail("catch_up must be at least 1 s");
   }
-  change(options, exchange, edit_of(settings, now_s()));
+  change(options, exchange, std::bind_front(dispatcher::edit_of, std::move(settings)));
 }
 
 void remove_schedule(const ServerOptions& options, Exchange& exchange) {
-  change(options, exchange, dispatcher::ScheduleChange([](MaybeSchedule& schedule) {
-           schedule.reset();
-           return std::nullopt;
-         }));
+  change(options, exchange, [](int64_t /*now_s*/) {
+    return dispatcher::ScheduleChange([](MaybeSchedule& schedule) {
+      schedule.reset();
+      return std::nullopt;
+    });
+  });
 }
 
 void pause_schedule(const ServerOptions& options, Exchange& exchange) {
-  change(options, exchange, dispatcher::pause_of(true, now_s()));
+  change(options, exchange, std::bind_front(dispatcher::pause_of, true));
 }
 
 void resume_schedule(const ServerOptions& options, Exchange& exchange) {
-  change(options, exchange, dispatcher::pause_of(false, now_s()));
+  change(options, exchange, std::bind_front(dispatcher::pause_of, false));
 }
 
 void read_rows(const std::shared_ptr<dispatcher::Log>& log, const dispatcher::Candidates& page,

@@ -55,10 +55,8 @@ dispatcher::Query take_query(QueryString& given) {
                           .version = take_version(given, "version"),
                           .cursor = given.take("cursor").value_or("")};
   if (const auto mistake = dispatcher::broken_prefix(query.prefix)) given.fail(*mistake);
-  if (const auto idle = given.take_seconds("idle_for", kLongestIdleSeconds)) {
+  if (const auto idle = given.take_seconds("idle_for", kLongestIdleSeconds))
     query.idle_for_ms = idle->count();
-    query.idle_since_ms = unix_time_ms() - query.idle_for_ms;
-  }
   query.limit = std::min(given.take_number("limit").value_or(query.limit), kMostRows);
   if (query.limit == 0) given.fail("the parameter limit must be at least 1");
   if (!query.state.empty() && std::ranges::count(dispatcher::kListedStates, query.state) == 0)
@@ -161,7 +159,7 @@ void move_all(WorkflowFinder& finder, Exchange& exchange) {
                                                        const auto& done) {
     dispatcher::move_workflow(log, {row.id, passed, row.last}, row.traits.version, done);
   };
-  act_on_all(finder, exchange, query, BulkAction::kNone, action);
+  act_on_all(finder, exchange, query, BulkAction::kMove, action);
 }
 
 dispatcher::Cancel take_cancel(QueryString& query) {
@@ -182,7 +180,7 @@ void cancel_all(WorkflowFinder& finder, Exchange& exchange) {
   };
   const dispatcher::Query query = take_query(exchange.query);
   if (query.prefix.empty() && query.labels.empty() && query.state.empty() && query.version.empty() &&
-      query.idle_since_ms == UINT64_MAX)
+      !query.idle_for_ms)
     exchange.query.fail("this would cancel every workflow: give a prefix, a state, a label or an idle time");
   act_on_all(finder, exchange, query, BulkAction::kCancel, action);
 }

@@ -2,6 +2,7 @@
 
 #include "common/base/json_view.h"
 #include "server/workflows/base/fan_out.h"
+#include "server/workflows/base/log_time.h"
 #include "server/workflows/history/standing.h"
 #include "server/workflows/roster/routing.h"
 
@@ -59,26 +60,22 @@ void Catalog::begin_next() {
   });
 }
 
+// A bulk call's idle times count up to its date, since it began before the first record that follows that.
 void Catalog::begin() {
   const Query& query = current_->query;
-  if (query.idle_for_ms != 0 && query.upto != UINT64_MAX) return date_idle_time(query.upto);
-  if (!query.wants_ended()) return scan_tables();
-  search_ended(log_, layout_, query, [this](const Reply<Candidates>& reply) { finish(reply); });
+  if (!query.idle_for_ms) return find_candidates();
+  const auto date = query.upto == UINT64_MAX ? std::nullopt : std::optional(query.upto);
+  read_time_after(log_, date, [this, idle_for_ms = *query.idle_for_ms](const Reply<uint64_t>& now_ms) {
+    if (!now_ms) return finish(now_ms.error());
+    current_->query.idle_since_ms = *now_ms - std::min(*now_ms, idle_for_ms);
+    find_candidates();
+  });
 }
 
-// The call began before the first record that follows its date.
-void Catalog::date_idle_time(uint64_t after) {
-  log_.read({.after = after, .limit = 1}, [this, after](const Reply<client::Page>& page) {
-    if (!page) {
-      const bool was_trimmed = page.error().code == ErrorCode::kTrimmed && page.error().seq > after + 1;
-      return was_trimmed ? date_idle_time(page.error().seq - 1) : finish(page.error());
-    }
-    Query& query = current_->query;
-    if (const auto next = page->first())
-      query.idle_since_ms =
-          std::min(query.idle_since_ms, next->time_ms - std::min(next->time_ms, query.idle_for_ms));
-    scan_tables();
-  });
+void Catalog::find_candidates() {
+  const Query& query = current_->query;
+  if (!query.wants_ended()) return scan_tables();
+  search_ended(log_, layout_, query, [this](const Reply<Candidates>& reply) { finish(reply); });
 }
 
 void Catalog::scan_tables() {
@@ -242,8 +239,7 @@ void Catalog::finish_page(const std::optional<client::Error>& error) {
     page_.cursor = lowest_.back().id;
   }
   page_.found = std::exchange(lowest_, {});
-  if (current_->query.action == BulkAction::kNone || !current_->query.move_to.empty())
-    return go_on_to_unnoted();
+  if (current_->query.action == BulkAction::kNone) return go_on_to_unnoted();
   recent_.read(layout_.note_tags, current_->query.upto, [this](const auto& failure) {
     if (failure) return finish(*failure);
     recent_.add_to(page_, current_->query);

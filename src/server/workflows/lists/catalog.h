@@ -36,7 +36,7 @@ class Catalog {
 
   void begin_next();
   void begin();
-  void date_idle_time(uint64_t after);
+  void find_candidates();
   void scan_tables();
   void scan(const NoteReader& reader);
   void walk_held_tags();

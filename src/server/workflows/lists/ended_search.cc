@@ -120,6 +120,7 @@ class EndedSearch : public std::enable_shared_from_this<EndedSearch> {
     if (!is_full && unread != 0 && records_ < kMostRecords) return read_all(4 * records);
     if (is_full) unread = newest_.rbegin()->first - 1;
     Candidates page{.cursor = unread == 0 ? "" : text(reads_index_ ? "" : kInNotes, unread),
+                    .idle_since_ms = query_.idle_since_ms,
                     .are_by_label = reads_index_};
     for (const auto& [seq, candidate] : newest_) {
       if (seq > unread) page.found.push_back(candidate);

@@ -13,7 +13,7 @@ inline constexpr std::array<Bytes, 8> kListedStates{"running",   "waiting", "ret
                                                     "completed", "failed",  "cancelled", "ended"};
 
 // What a bulk call does with the workflows that match.
-enum class BulkAction : uint8_t { kNone, kRetry, kCancel };
+enum class BulkAction : uint8_t { kNone, kRetry, kCancel, kMove };
 
 class Routing;
 
@@ -52,8 +52,8 @@ struct Query {
   std::string move_to;
   bool wants_counts = false;               // In place of candidates.
   std::shared_ptr<const Routing> routing;  // Those two need it.
-  uint64_t idle_since_ms = UINT64_MAX;
-  uint64_t idle_for_ms = 0;  // For a bulk call, whose idle times count up to its date.
+  uint64_t idle_since_ms = UINT64_MAX;     // The catalog works it out by the log's time,
+  std::optional<uint64_t> idle_for_ms;     // if this is given.
   // A bulk call's date. A workflow must have matched then too.
   uint64_t upto = UINT64_MAX;
   BulkAction action = BulkAction::kNone;
@@ -73,8 +73,8 @@ struct Candidates {
   struct Candidate {
     std::string id;
     uint64_t result_seq = 0;
-    // It has been retried or cancelled since the bulk call's date, perhaps by an attempt whose answer was
-    // lost.
+    // It has been retried, cancelled or moved since the bulk call's date, perhaps by an attempt whose answer
+    // was lost.
     bool was_reached = false;
     // It may have begun after that date. Once its start is trimmed, a checkpoint stands in for that.
     bool may_be_later = false;
@@ -85,7 +85,7 @@ struct Candidates {
   Counts counts;
   std::shared_ptr<const Routing> routing;  // The query's.
   std::string cursor;                      // Empty after the last page.
-  uint64_t idle_since_ms = UINT64_MAX;     // By a bulk call's date.
+  uint64_t idle_since_ms = UINT64_MAX;     // The query's.
   bool are_by_label = true;                // If not, they may have any labels.
 };
 

@@ -30,6 +30,7 @@ void RecentRequests::read_notes(const std::string& tag, size_t pages, const FanO
     if (!page) return read_notes(tag, pages - 1, done);
     for (const client::Record& note : *page) {
       if (note.id.starts_with(kRetryPrefix)) requests_[std::string(note.tag)].retry = note.seq;
+      if (note.id.starts_with(kVersionPrefix)) requests_[std::string(note.tag)].move = note.seq;
       if (note.id == kCancelId || note.id == kStopStepsId ||
           (note.id == wire::kResultId && outcome_of(note.data) == Outcome::kCancelled))
         requests_[std::string(note.tag)].cancel = note.seq;
@@ -44,8 +45,7 @@ void RecentRequests::add_to(Candidates& page, const Query& query) const {
   for (const Candidates::Candidate& candidate : page.found) by_id[candidate.id] = candidate;
   size_t added = 0;
   for (auto it = requests_.upper_bound(query.cursor); it != requests_.end() && added <= query.limit; ++it) {
-    const uint64_t seq = query.action == BulkAction::kRetry ? it->second.retry : it->second.cancel;
-    if (seq <= query.upto || !query.wants_id(it->first)) continue;
+    if (it->second.of(query.action) <= query.upto || !query.wants_id(it->first)) continue;
     by_id[it->first] = {.id = it->first, .was_reached = true};
     ++added;
   }

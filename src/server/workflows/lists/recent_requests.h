@@ -1,5 +1,6 @@
-// The workflows that were retried or cancelled after a bulk call's date, by the notes. They may have ended
-// since, so no table has them, and yet a repeat of the call must name them.
+// The workflows that were retried, cancelled or moved after a bulk call's date, by the notes. They may have
+// ended since, or have another version, so no table shows them as a match, and yet a repeat of the call must
+// name them.
 #pragma once
 
 #include <map>
@@ -22,8 +23,13 @@ class RecentRequests {
  private:
   // The numbers of the last such notes.
   struct Requests {
+    uint64_t of(BulkAction action) const {
+      return action == BulkAction::kRetry ? retry : action == BulkAction::kMove ? move : cancel;
+    }
+
     uint64_t retry = 0;
     uint64_t cancel = 0;
+    uint64_t move = 0;
   };
 
   void read_notes(const std::string& tag, size_t pages, const FanOut::Finish& done);

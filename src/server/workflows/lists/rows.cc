@@ -124,7 +124,8 @@ class RowReader {
       const Bytes to = target.traits.version = query_.routing->version_named(row.id, query_.move_to, own);
       const bool has_it = own == (to.empty() ? query_.move_to : to);
       // An earlier attempt of this call may have moved it.
-      if (row.version_seq > query_.upto) return has_it ? list(job, row) : job.finish({});
+      if (row.version_seq > query_.upto || candidates_[job.index].was_reached)
+        return has_it ? list(job, row) : job.finish({});
       if (has_it) return job.finish({});
       if (to.empty()) return fail(job, invalid("no function with a prefix of its ID has that version"));
     }

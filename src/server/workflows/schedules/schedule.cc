@@ -97,7 +97,7 @@ Refusal keep_owed_times(Schedule& schedule, int64_t now_s) {
   return {};
 }
 
-// This engine's clock may be behind a time that has had its start, or is owed.
+// A later time may have had its start since `now_s` was read, or be owed.
 int64_t first_time(const Cron& cron, const Schedule& schedule, int64_t now_s) {
   const int64_t owed_s = schedule.owed.empty() ? 0 : schedule.owed.back().ended_s;
   return cron.next_after(std::max({now_s, schedule.last_s, owed_s})).value_or(0);
