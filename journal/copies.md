@@ -17,6 +17,19 @@ My first fix for that was a hold of 20 s. Two older stories failed, since a repe
 
 A standby that the bases had passed was to copy anew. Taken as it stands, that never ends if a copy takes longer than the retention. So it copies anew only if the trimmed log that it lacks outweighs the point. Going by way of earlier points would also do, but a loop frees a trim up to 15 s late, and an outage leaves no points.
 
+### What it costs
+
+All is measured, with the whole cluster and its load on three cores, a folder as the bucket, and a disk that other jobs shared. A log of about 320 MiB got its first copy beside 5,000 steps a second. The releases took turns.
+
+| release | seconds until the lag is under 3 s | appends' median in ms, before and during | their p99 in ms, before and during |
+| --- | --- | --- | --- |
+| 0.6.0 | 4.9, 5.0, 5.4 | 28 and 34, 19 and 18, 17 and 25 | 155 and 104, 52 and 122, 54 and 176 |
+| no pace | 2.8, 3.5, 3.2 | 17 and 23, 16 and 24, 33 and 38 | 170 and 72, 157 and 203, 268 and 136 |
+
+The median rises by 5 to 8 ms. The disk's noise hides what the p99 does. The design's author saw 16 to 21 ms in place of 11 to 13 on a quieter one.
+
+In one run, the held main job ran at 17,000 steps a second, which is half of its peak there, with a retention of 20 s. A backup that began 25 s late was whole after 5 s. After an outage of 30 s it was back within 5 s of the log after 6 s, and ten seconds later a standby was 1.3 s behind it. The appends' p99 over the whole run was 499 ms, and I made no run without a backup to compare.
+
 ## Only success proves a backup
 
 A failed check is repeated on the same object. An archived object doesn't count as lost, since the rule that archived it would then cause a full copy every month. A list finds missing objects, but damage within one is still found only by chance.
