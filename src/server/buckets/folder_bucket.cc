@@ -174,7 +174,7 @@ class FolderBucket final : public backup::Bucket {
   }
 
   Status sync_folder_of(const std::string& key) const {
-    const Status synced = sync_folder_at((root_ / key).parent_path());
+    Status synced = sync_folder_at((root_ / key).parent_path());
     if (synced) return synced;
     const Failure failure = unless_gone(synced.failure());
     return failure.error_number == ENOENT ? Status() : failure;
