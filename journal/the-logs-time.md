@@ -15,7 +15,7 @@ The rule is now that whatever is compared with records' times, or sets a timer, 
 A change of a schedule always appends, to `$workflows/clock`. A listing first waits 100 ms for any record, so on a busy log it appends nothing, and a token that may only read can cause ten small records a second on each engine. A bulk call takes the first record after its date, so its pages and repeats agree.
 
 - **Trims and erasures.** The tag isn't held, and nobody reads an old record of it. If a trim takes the record before it is read, the call is repeated.
-- **Full disks.** A listing must go on, so it takes the time of the log's last record. It then misses workflows that have become idle since, and never names a busy one. A schedule's change fails, as its own append would.
+- **Full disks.** A listing must go on, so it takes the time of the log's last record. It then misses workflows that have become idle since, and never names a busy one. My first try timed out there, since a session tries a full shard again until its timeout. So the listing's append gets one second, and only if the log is slow, and not full, does it make another with all its time. A schedule's change fails, as its own append would.
 - **A shard that is down.** A schedule's change now needs the shard of that tag too. A listing needed all shards before.
 - **Restores, upgrades and quotas.** The record is an ordinary one under the dispatchers' prefix, which no quota counts. An engine of 0.6.0 goes by its own clock until it is upgraded.
 - **Late attempts.** A late change appends its empty record, and is then refused as before.

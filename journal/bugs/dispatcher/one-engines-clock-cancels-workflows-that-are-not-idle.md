@@ -10,4 +10,4 @@
 
 **Cost.** A page with `idle_for` takes two more reads. On an idle log it takes 100 ms longer, and appends an empty record.
 
-**Test.** The `LogTime` stories.
+**Test.** The `LogTime` stories, and the case `full-log-stops-a-list-of-idle-workflows`.

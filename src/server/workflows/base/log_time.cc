@@ -8,6 +8,8 @@ namespace {
 constexpr Bytes kClockTag = "$workflows/clock";
 // This bounds what a token that may only read can have an engine append.
 constexpr client::Milliseconds kWaitForARecord{100};
+// A session tries a full shard again until its timeout, which a listing can't wait for.
+constexpr client::Milliseconds kWaitForRoom{1000};
 
 // If a trim has taken every record, there is no time to be had.
 void read_time_of_last(Log& log, Bytes tag, const Callback<uint64_t>& done) {
@@ -42,11 +44,14 @@ void read_time_after(Log& log, std::optional<uint64_t> date, const Callback<uint
       return was_trimmed ? read_time_after(log, page.error().seq - 1, done) : done(page.error());
     }
     if (const std::optional<client::Record> next = page->first()) return done(next->time_ms);
-    read_log_time(log, [=, &log](const Reply<uint64_t>& now_ms) {
-      // Reads must go on while the disks are full, and the log's time then stands at its last record.
-      const bool is_full = !now_ms && now_ms.error().code == ErrorCode::kDiskFull;
-      is_full ? read_time_of_last(log, "", done) : done(now_ms);
-    });
+    log.append_one({.tag = kClockTag, .timeout = kWaitForRoom},
+                   [=, &log](const Reply<client::Appended>& appended) {
+                     if (appended) return read_time_of_last(log, kClockTag, done);
+                     // Reads must go on while the disks are full, and the log's time then stands at its last
+                     // record.
+                     appended.error().code == ErrorCode::kDiskFull ? read_time_of_last(log, "", done)
+                                                                   : read_log_time(log, done);
+                   });
   };
   log.read({.after = *date, .limit = 1, .wait = kWaitForARecord}, on_page);
 }
