@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/base/buffer.h"
-#include "server/workflows/base/log.h"
+#include "server/workflows/base/context.h"
 
 namespace metalog::sim {
 
@@ -60,6 +60,14 @@ class Meddler final : public dispatcher::Log {
   }
 
   Log& log_;
+};
+
+struct NoCaller final : dispatcher::Caller {
+  void forget(const std::string& /*prefix*/) override {}
+  void call(const dispatcher::Call& /*call*/,
+            std::function<void(const dispatcher::Answer&)> /*done*/) override {}
+  void cancel(uint64_t /*number*/) override {}
+  void probe(const dispatcher::Function& /*function*/, std::function<void(bool)> /*done*/) override {}
 };
 
 }  // namespace metalog::sim

@@ -25,6 +25,7 @@ class LimitedRun {
         places_(load == Load::kFull ? 1 + random_.below(6) : 8 + random_.below(9)),
         rig_({.seed = seed, .shards = one_of<ShardId>(random_, {3, 8})}, 2 + random_.below(2)) {
     rig_.options.functions = {{.prefix = "ship/", .concurrency = 64, .timeout = kTimeout}};
+    rig_.options.workflows_in_a_turn = 1 + seed % 5;
     rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
     rig_.limits = {{"ship/", "dhl", places_}};
     rig_.may_drop_callers = true;

@@ -32,6 +32,7 @@ class RandomRun {
     rig_.options.most_seats = 1 + seed % 4;
     rig_.options.most_opening_gates = 1 + seed % 3;
     rig_.options.most_repeated_bids = 0;
+    rig_.options.workflows_in_a_turn = 1 + seed % 5;
     rig_.options.least_unsaved_bytes = any_scale(random_, 100, 10'000);
     rig_.options.piece_bytes = any_scale(random_, 30, 1000);
     rig_.options.save_within = any_scale(random_, 100ms, 10s);

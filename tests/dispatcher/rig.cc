@@ -127,6 +127,7 @@ void DispatcherProcess::crash() {
 }
 
 Time DispatcherProcess::poll() {
+  dispatcher_->set_version(rig_.cluster.state().version());
   for (const auto& [number, answer] : std::exchange(answers_, {})) {
     if (const auto open = open_.extract(number)) open.mapped().done(answer);
   }

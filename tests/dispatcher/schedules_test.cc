@@ -1,4 +1,5 @@
 // A schedule starts one workflow for each of its times.
+#include "dispatcher/meddler.h"
 #include "dispatcher/stories.h"
 #include "server/ordering/incarnations.h"
 #include "server/workflows/roster/retirement.h"
@@ -34,14 +35,6 @@ class RestoredLog final : public dispatcher::Log {
 
  private:
   Log& log_;
-};
-
-struct NoCaller final : dispatcher::Caller {
-  void forget(const std::string& /*prefix*/) override {}
-  void call(const dispatcher::Call& /*call*/,
-            std::function<void(const dispatcher::Answer&)> /*done*/) override {}
-  void cancel(uint64_t /*number*/) override {}
-  void probe(const dispatcher::Function& /*function*/, std::function<void(bool)> /*done*/) override {}
 };
 
 class Schedules : public Dispatched {

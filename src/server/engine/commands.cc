@@ -1,11 +1,14 @@
 #include "server/engine/commands.h"
 
+#include "common/base/backoff.h"
 #include "common/wire/object_ids.h"
 
 namespace metalog::engine {
 namespace {
 
-constexpr Duration kResendInterval = 100ms;
+// A leader that is slow to answer must not get ever more to read, so the wait doubles.
+constexpr Duration kFirstResend = 100ms;
+constexpr unsigned kMaxDoublings = 3;
 // A job may begin any number of erasures at once. They wait here, and not in front of the leader's reports.
 constexpr size_t kMaxPaced = 64;
 // A key's state is followed by one mark, which may be a tombstone. Other tags may have any number of those.
@@ -159,7 +162,8 @@ void Commands::send(Command& command) {
   }
   if (const Address relay = upstream.gateway(); is_repeat && relay != Address())
     context_.env.send(relay, request);
-  slots_.set_timer(command, std::min(context_.env.now + kResendInterval, command.caller.deadline));
+  const Duration wait = doubled(kFirstResend, command.sends++, kMaxDoublings);
+  slots_.set_timer(command, std::min(context_.env.now + wait, command.caller.deadline));
 }
 
 void Commands::set_stage(Command& command, Stage stage) {
@@ -207,6 +211,7 @@ void Commands::refuse(Command& command, const Refusal& refusal) {
 
 void Commands::resend() {
   slots_.for_each([&](Command& command) {
+    command.sends = 0;
     if (command.awaits_leader()) send(command);
   });
 }

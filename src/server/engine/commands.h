@@ -47,6 +47,7 @@ class Commands {
     Stage stage{};
     bool has_one_copy = false;
     uint8_t checks = 0;
+    unsigned sends = 0;                  // Since the upstream last changed.
     std::optional<SeqNum> check_upto{};  // Empty for the tag's newest record.
     std::optional<CopySearch> search{};  // Once the tag is known to be no key's.
     std::string result{};                // The leader's, while it is rechecked.

@@ -247,9 +247,11 @@ class Driver final : public DispatcherThread {
       give_up_at_ = kNever;
       return boot(dispatches);
     }
-    if (dispatches) dispatcher_->set_limits(registry.limits);
-    if (dispatches)
+    if (dispatches) {
+      dispatcher_->set_version(options_.cluster_version());
+      dispatcher_->set_limits(registry.limits);
       return dispatcher_->set_functions(functions_in_force(options_.dispatcher, registry), registry.as_of);
+    }
     if (monotonic_now() >= retire_at_) retire();
   }
 

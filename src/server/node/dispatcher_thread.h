@@ -15,9 +15,10 @@ class DispatcherThread : public http::DispatchersHelp {
   struct Options {
     dispatcher::Options dispatcher;
     ClusterId cluster{};
-    std::string engine;                  // Its endpoint.
-    std::string password;                // By which that engine knows its dispatcher.
-    const Security* security = nullptr;  // Must outlive it.
+    std::string engine;                               // Its endpoint.
+    std::string password;                             // By which that engine knows its dispatcher.
+    const Security* security = nullptr;               // Must outlive it.
+    std::function<ClusterVersion()> cluster_version;  // It is current after a strong read.
   };
 
   static Result<std::unique_ptr<DispatcherThread>> start(Options options);

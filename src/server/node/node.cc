@@ -231,7 +231,8 @@ class Node {
                                            .cluster = config_.cluster,
                                            .engine = "unix:" + gateway_socket_,
                                            .password = dispatchers_password_,
-                                           .security = security_ ? &*security_ : nullptr});
+                                           .security = security_ ? &*security_ : nullptr,
+                                           .cluster_version = [this] { return settings_.version(); }});
     if (!thread) return thread.failure();
     dispatcher_ = std::move(*thread);
     dispatchers_help_ = dispatcher_.get();

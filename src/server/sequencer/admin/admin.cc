@@ -107,6 +107,12 @@ void Admin::serve(const wire::Commander& commander, const wire::UseReport& repor
   unfiled_reports_.push_back({commander.engine, commander.token, {}, std::move(answer)});
 }
 
+void Admin::serve(const wire::Commander& commander, const wire::StatusCommand& command) {
+  if (command.version < 1)
+    return send(commander.engine, commander.token, refusal("this version of status is unknown"));
+  statuses_.add(commander, command.version);
+}
+
 // Every node applies every entry, so the reports that come while one is under way share the next.
 void Admin::answer_reports() {
   constexpr Duration kFilingPause = 2ms;
@@ -131,12 +137,16 @@ void Admin::serve(const wire::Commander& commander, const wire::TrimCommand& com
 template <class Command>
 void Admin::serve(const wire::Commander& commander, const Command& command) {
   const auto [from, token] = commander;
+  // A repeat would cost every node an entry, and its answer would come second.
+  if (std::ranges::any_of(waiting_, [&](const Waiting& it) {
+        return wire::Commander{it.to, it.token} == commander;
+      }))
+    return;
   if (waiting_.size() >= kMaxWaiting)
     return send(from, token,
                 {.error = wire::ErrorCode::kOverloaded, .result = "too many commands are waiting"});
   const MetaIndex before = raft_.tip().index();
   Answer answer = run(command);
-  if (std::is_same_v<Command, wire::StatusCommand>) return send(from, token, answer);
   // Only a commit shows that the answer doesn't come from a leader that has been deposed.
   if (raft_.tip().index() == before) raft_.propose(entry::TermStart{});
   const bool needs_witnesses = !answer.error && is_confirmed_by_witnesses(command);
@@ -144,6 +154,7 @@ void Admin::serve(const wire::Commander& commander, const Command& command) {
 }
 
 void Admin::poll() {
+  statuses_.poll();
   eraser_.poll();
   answer_reports();
   if (raft_.tip().handover().stops_log) forgetting_.clear();  // Their engines repeat them.
@@ -188,8 +199,7 @@ Admin::Answer Admin::run(const wire::TrimCommand& command) {
   return waiting_for("retention.ids to pass, after which the tags are forgotten");
 }
 
-Admin::Answer Admin::run(const wire::StatusCommand& command) {
-  if (command.version < 1) return refusal("this version of status is unknown");
+std::string Admin::encode_status(uint8_t version) {
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   const std::string obstacle =
       raft_.tip().handover().stops_log
@@ -209,12 +219,12 @@ Admin::Answer Admin::run(const wire::StatusCommand& command) {
   status.supplement.version = raft_.log().committed().version();
   status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance(), options_.engines);
   std::string result = encoded(status);
-  if (command.version >= wire::kStatusWithBackup)
+  if (version >= wire::kStatusWithBackup)
     result += encoded(page_bytes(raft_.tip(), progress_)) + (backup_ ? encoded(backup_->status()) : "");
-  if (command.version <= 3) result.resize(result.size() - encoded_size(status.supplement));
-  if (command.version <= 2) result.resize(result.size() - encoded_size(status.extras));
-  if (command.version == 1) result.resize(result.size() - encoded_size(status.additions));
-  return {.result = std::move(result)};
+  if (version <= 3) result.resize(result.size() - encoded_size(status.supplement));
+  if (version <= 2) result.resize(result.size() - encoded_size(status.extras));
+  if (version == 1) result.resize(result.size() - encoded_size(status.additions));
+  return result;
 }
 
 Admin::Answer Admin::run(const wire::QuotaCommand& command) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/wire/admin.h"
+#include "server/sequencer/admin/status_queue.h"
 #include "server/sequencer/health/sightings.h"
 #include "server/sequencer/lifetime/carried_intake.h"
 #include "server/sequencer/lifetime/eraser.h"
@@ -54,13 +55,14 @@ class Admin {
 
   void serve(const wire::Commander& commander, const wire::EraseCommand& command);
   void serve(const wire::Commander& commander, const wire::UseReport& report);
+  void serve(const wire::Commander& commander, const wire::StatusCommand& command);
   void answer_reports();
   // If the forgetting needn't wait for the window, the answer waits for the forgetting.
   void serve(const wire::Commander& commander, const wire::TrimCommand& command);
   template <class Command>
   void serve(const wire::Commander& commander, const Command& command);
   Answer run(const wire::TrimCommand& command);
-  Answer run(const wire::StatusCommand& command);
+  std::string encode_status(uint8_t version);
   Answer run(const wire::AddCommand& command);
   Answer run(const wire::DrainCommand& command);
   Answer run(const wire::RemoveCommand& command);
@@ -99,6 +101,7 @@ class Admin {
   std::optional<BackupWatch> backup_;
   Eraser eraser_;
   CarriedIntake carried_{raft_};
+  StatusQueue statuses_{env_, std::bind_front(&Admin::encode_status, this)};
   std::deque<Waiting> waiting_;
   std::vector<Waiting> unfiled_reports_;
   std::vector<Waiting> filed_reports_;

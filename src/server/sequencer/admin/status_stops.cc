@@ -79,10 +79,10 @@ void add_safe_stops(const raft::Raft& raft, const Progress& progress,
     node.safe_to_stop = goes_on_without({node.member.address()});
     domains[node.member.domain].insert(node.member.address());
   }
+  const std::set<Bytes> configured(configured_engines.begin(), configured_engines.end());
   std::set<std::string> with_engines;
   for (const Member& engine : status.additions.engines) {
-    if (configured_engines.empty() || std::ranges::count(configured_engines, engine.name) > 0)
-      with_engines.insert(engine.domain);
+    if (configured.empty() || configured.contains(engine.name)) with_engines.insert(engine.domain);
     domains.try_emplace(engine.domain);
   }
   domains.erase("");  // Each of those nodes is a domain of its own.

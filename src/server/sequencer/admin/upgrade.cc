@@ -36,10 +36,11 @@ std::vector<wire::NodeRelease> releases_of_nodes(const State& tip, const Attenda
             .first->second;
     if (presence->release.newest < oldest.newest) oldest = presence->release;
   }
-  for (const auto& [engine, release] : engines) {
-    releases.push_back({engine.first, engine.second, release});
-    std::erase(configured_engines, engine.first);
-  }
+  for (const auto& [engine, release] : engines) releases.push_back({engine.first, engine.second, release});
+  std::erase_if(configured_engines, [&](const std::string& name) {
+    const auto heard = engines.lower_bound({name, ""});
+    return heard != engines.end() && heard->first.first == name;
+  });
   // One that isn't heard may only be stalled or cut off.
   for (std::string& name : configured_engines) releases.push_back({.node = std::move(name)});
   return releases;

@@ -53,6 +53,7 @@ struct Options {
   // A million customers may each have a limit's gate, and each gate that has a turn makes a bid.
   size_t most_opening_gates = 64;
   size_t most_bids = 10'000;                // They must fit into one record.
+  size_t workflows_in_a_turn = 2048;        // Of a backlog. Heartbeats and answers are served in between.
   size_t most_unwritten_entries = 250'000;  // Of a partition's index of outcomes.
 };
 

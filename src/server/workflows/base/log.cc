@@ -13,10 +13,4 @@ void Log::status(Callback<wire::ClusterStatus> done) {
         });
 }
 
-void Log::cluster_version(Callback<ClusterVersion> done) {
-  status([done = std::move(done)](const Reply<wire::ClusterStatus>& reply) {
-    reply ? done(reply->supplement.version) : done(reply.error());
-  });
-}
-
 }  // namespace metalog::dispatcher

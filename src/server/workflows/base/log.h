@@ -30,9 +30,8 @@ class Log {
   virtual void erasures(uint64_t after, Callback<std::string> done) = 0;
   virtual void admin(std::string_view command, Callback<std::string> done) = 0;
 
-  // These ask the leader, so keep them off frequent paths.
+  // It asks the leader, whose answer grows with the cluster. So only a few engines may call it.
   void status(Callback<wire::ClusterStatus> done);
-  void cluster_version(Callback<ClusterVersion> done);
 
   // An error if this log serves a call whose date precedes that record, so that it mustn't replace what that
   // set.

@@ -37,13 +37,33 @@ void CallLine::set_concurrency(size_t concurrency) {
   throttle = Throttle(concurrency);
 }
 
-void CallLine::erase_if(const std::function<bool(const Queued&)>& test) {
-  for (FairQueue<Queued>& queue : queues_) queue.erase_if(test);
+uint8_t& CallLine::generation_of(ShardId shard) {
+  if (shard >= generations_.size()) generations_.resize(shard + 1);
+  return generations_[shard];
+}
+
+void CallLine::forget(ShardId shard) {
+  ++generation_of(shard);
+  request_sweep();
+}
+
+bool CallLine::is_sweeping() const {
+  return needs_sweep_ || std::ranges::any_of(queues_, &FairQueue<Item>::is_sweeping);
+}
+
+void CallLine::sweep(size_t& budget, const std::function<bool(const Queued&)>& test) {
+  if (std::ranges::none_of(queues_, &FairQueue<Item>::is_sweeping) && std::exchange(needs_sweep_, false))
+    std::ranges::for_each(queues_, &FairQueue<Item>::begin_sweep);
+  for (FairQueue<Item>& queue : queues_) {
+    queue.sweep(budget, [&](const Item& it) {
+      return it.generation != generation_of(it.shard) || test({it.shard, it.queue, it.handle});
+    });
+  }
 }
 
 size_t CallLine::backlog() const {
   size_t sum = 0;
-  for (const FairQueue<Queued>& queue : queues_) sum += queue.size();
+  for (const FairQueue<Item>& queue : queues_) sum += queue.size();
   return sum;
 }
 
@@ -94,10 +114,12 @@ void CallLine::end_lingering(Time now, bool has_crashed) {
 }
 
 std::optional<CallLine::Queued> CallLine::take(Time now) {
-  if (busy() >= std::min<size_t>(places_.room(), throttle.window(now))) return std::nullopt;
+  if (is_sweeping() || busy() >= std::min<size_t>(places_.room(), throttle.window(now))) return std::nullopt;
   for (size_t left = kQueues; left > 0; --left) {
     const auto queue = static_cast<Queue>(turn_++ % kQueues);
-    if (ready(queue) > 0) return line(queue).take();
+    if (ready(queue) == 0) continue;
+    const Item item = line(queue).take();
+    return Queued{item.shard, item.queue, item.handle};
   }
   return std::nullopt;
 }

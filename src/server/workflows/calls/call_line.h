@@ -27,10 +27,17 @@ class CallLine {
   void set_seats(size_t seats) { seats_ = seats; }
   // It also forgets the platform's refusals.
   void set_concurrency(size_t concurrency);
-  void push(uint32_t fair_key, const Queued& queued) { line(queued.queue).push(fair_key, queued); }
+  void push(uint32_t fair_key, const Queued& queued) { line(queued.queue).push(fair_key, item_of(queued)); }
   // For one that has had its turn in that queue, and has only gone to get a permit.
-  void push_ahead(const Queued& queued) { line(queued.queue).push_ahead(queued); }
-  void erase_if(const std::function<bool(const Queued&)>& test);
+  void push_ahead(const Queued& queued) { line(queued.queue).push_ahead(item_of(queued)); }
+  // A backlog may have millions, so they are removed by a *sweep*, which takes many turns. It meets all that
+  // are queued now, and none is taken meanwhile.
+  void request_sweep() { needs_sweep_ = true; }
+  // The next sweep removes those of this shard that are queued now.
+  void forget(ShardId shard);
+  bool is_sweeping() const;
+  // Also removes those that pass `test`. Each that it meets costs one of `budget`.
+  void sweep(size_t& budget, const std::function<bool(const Queued&)>& test);
   size_t backlog() const;
   // Its places that are occupied.
   uint32_t busy() const;
@@ -55,7 +62,16 @@ class CallLine {
   Throttle throttle;
 
  private:
-  FairQueue<Queued>& line(Queue queue) { return queues_.at(static_cast<size_t>(queue)); }
+  struct Item {
+    ShardId shard = 0;
+    Queue queue{};
+    uint8_t generation = 0;  // Its shard's, when it was queued.
+    Table::Handle handle = 0;
+  };
+
+  uint8_t& generation_of(ShardId shard);
+  Item item_of(const Queued& it) { return {it.shard, it.queue, generation_of(it.shard), it.handle}; }
+  FairQueue<Item>& line(Queue queue) { return queues_.at(static_cast<size_t>(queue)); }
   size_t queued(Queue queue) const { return queues_.at(static_cast<size_t>(queue)).size(); }
   uint32_t busy(Queue queue) const { return busy_.at(static_cast<size_t>(queue)); }
   // How many of the queue's workflows lack only a place.
@@ -68,7 +84,9 @@ class CallLine {
   Pool& full_mark_;       // So do these.
   uint32_t lingering_ = 0;
   Time linger_from_{};
-  std::array<FairQueue<Queued>, kQueues> queues_;
+  std::array<FairQueue<Item>, kQueues> queues_;
+  std::vector<uint8_t> generations_;  // By shard: how often it was forgotten.
+  bool needs_sweep_ = false;          // After the one that is under way, if any.
   std::array<uint32_t, kQueues>
       busy_{};  // Open calls, and failed ones that keep their place a little longer.
   size_t turn_ = 0;

@@ -81,7 +81,7 @@ void Calls::drop_unused_routes() {
   context_.longest_timeout = {};
   for (auto each = routes_.begin(); each != routes_.end();) {
     Route& route = each->second;
-    if (route.is_in_force || route.line.busy() > 0) {
+    if (route.is_in_force || route.line.busy() > 0 || route.line.is_sweeping()) {
       context_.longest_timeout = std::max(context_.longest_timeout, route.function->timeout);
       ++each;
     } else {
@@ -105,25 +105,44 @@ void Calls::set_limits(const std::vector<Limit>& limits) {
 
 // Queued workflows may have another function now, and those that had none may have one.
 void Calls::route_again() {
+  checks_routes_ = true;
+  for (auto& [name, route] : routes_) route.line.request_sweep();
+  for (const auto& partition : partitions_) {
+    if (partition && partition->is_ready()) review(partition->shard());
+  }
+}
+
+// The sweeps come first, since they leave workflows idle.
+bool Calls::go_through_backlog() {
+  size_t budget = context_.options.workflows_in_a_turn;
   for (auto& each : routes_) {
-    each.second.line.erase_if([&](const CallLine::Queued& queued) {
+    Route& route = each.second;
+    if (!route.line.is_sweeping()) continue;
+    route.line.sweep(budget, [&](const CallLine::Queued& queued) {
+      if (!checks_routes_) return false;
       Table& table = partitions_[queued.shard]->table();
-      const Workflow& workflow = table.at(queued.handle);
-      if (workflow.activity != Activity::kQueued) return true;
-      if (route_for(table, queued.handle) == &each.second) return false;
+      if (table.at(queued.handle).activity != Activity::kQueued) return true;
+      if (route_for(table, queued.handle) == &route) return false;
       table.set_activity(queued.handle, Activity::kIdle);
       return true;
     });
+    if (route.line.is_sweeping()) return true;
   }
-  for (const auto& partition : partitions_) {
-    if (!partition || !partition->is_ready()) continue;
-    Table& table = partition->table();
-    table.for_each([&](Table::Handle handle) {
-      if (table.at(handle).activity != Activity::kIdle) return;
-      table.restore_timer(handle);
-      on_change(*partition, handle);
-    });
+  if (std::exchange(checks_routes_, false)) drop_unused_routes();
+  for (; budget > 0 && !reviews_.empty(); --budget) {
+    auto& [shard, from] = *reviews_.begin();
+    Partition& partition = *partitions_[shard];
+    const std::optional<Table::Handle> handle = partition.table().first_from(from);
+    if (!handle) {
+      reviews_.erase(reviews_.begin());
+      continue;
+    }
+    from = *handle + 1;
+    if (partition.table().at(*handle).activity != Activity::kIdle) continue;
+    partition.table().restore_timer(*handle);
+    partition.on_change(*handle);
   }
+  return !reviews_.empty();
 }
 
 void Calls::set_seats(size_t seats) {
@@ -313,8 +332,8 @@ void Calls::enqueue_pinned(Partition& partition, Table::Handle handle, Queue cau
 }
 
 void Calls::forget(ShardId shard) {
-  for (auto& [name, route] : routes_)
-    route.line.erase_if([&](const CallLine::Queued& queued) { return queued.shard == shard; });
+  reviews_.erase(shard);
+  for (auto& [name, route] : routes_) route.line.forget(shard);
 }
 
 void Calls::bequeath(const std::function<void(bool is_listed)>& done) {
@@ -333,16 +352,21 @@ void Calls::bequeath(const std::function<void(bool is_listed)>& done) {
 Time Calls::poll(bool may_call) {
   may_call_ = may_call;
   const Time now = context_.now();
+  const bool has_more = go_through_backlog();
   while (!deadlines_.empty() && deadlines_.begin()->first.first <= now)
     time_out(*deadlines_.begin()->second, deadlines_.begin()->first.second);
   if (now >= close_at_) close_finished_calls();
   if (first_due_ms_ < context_.log_time_ms()) fire_timers();
   if (now >= wall_timers_at_) fire_wall_timers();
   if (may_call) pins_.begin_more();
-  Time next = std::min(wall_timers_at_, limits_.poll());
+  Time next = std::min(has_more ? now : wall_timers_at_, limits_.poll());
   for (auto& [name, route] : routes_) {
     route.line.report_demand(now);
-    while (const auto queued = may_call ? route.line.take(now) : std::nullopt) start(route, *queued);
+    // One that isn't called after all takes no place, so the places don't bound this.
+    size_t left = context_.options.workflows_in_a_turn;
+    for (std::optional<CallLine::Queued> it; may_call && left > 0 && (it = route.line.take(now)); --left)
+      start(route, *it);
+    if (left == 0) next = now;
     route.line.report_demand(now);
     next = std::min(next, route.line.throttle.next_change(now));
   }

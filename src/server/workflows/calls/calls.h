@@ -33,6 +33,9 @@ class Calls {
   void on_change(Partition& partition, Table::Handle handle, const client::Record& note = {});
   // Call it before the partition goes. Its calls go on, and their answers are ignored.
   void forget(ShardId shard);
+  // The coming turns look at each of the partition's idle workflows, as if it had changed.
+  void review(ShardId shard) { reviews_[shard] = 0; }
+  bool is_reviewing() const { return !reviews_.empty(); }
   // The dispatchers have changed, and one may have left calls open.
   void look_for_orphans() { limits_.read_lost_places(); }
   Limits& limits() { return limits_; }
@@ -51,7 +54,7 @@ class Calls {
   const Routing& routing() const { return routing_; }
   const Limits& limits() const { return limits_; }
   const Scheduler& scheduler() const { return scheduler_; }
-  bool is_busy() const { return limits_.waiting() > 0 || scheduler_.is_busy(); }
+  bool is_busy() const { return limits_.waiting() > 0 || scheduler_.is_busy() || is_reviewing(); }
   void describe(Health& health) const;
   std::vector<FunctionMetrics> describe_functions() const;
 
@@ -107,6 +110,8 @@ class Calls {
   bool needs_version(const Table& table, Table::Handle handle) const;
   void drop_unused_routes();
   void route_again();
+  // Does one turn's part of the sweeps and the reviews. True if there is more.
+  bool go_through_backlog();
   void enqueue(Partition& partition, Table::Handle handle, Queue cause, uint64_t start = 0);
   // The same, once its version is certain.
   void enqueue_pinned(Partition& partition, Table::Handle handle, Queue cause);
@@ -166,9 +171,11 @@ class Calls {
   std::map<const Function*, Route*> routed_;  // By the routing's functions, unless they are paused.
   std::map<Deadline, Route*> deadlines_;      // Of the open calls.
   std::map<Limits::Waiter, std::pair<CallLine*, Queue>>
-      asking_;                            // Each keeps a place while it asks for a permit.
-  std::set<std::string> behind_orphans_;  // These workflows are idle, though they are due.
-  std::set<std::string> late_;            // Their last calls have lost their turns under a rate.
+      asking_;                                // Each keeps a place while it asks for a permit.
+  std::set<std::string> behind_orphans_;      // These workflows are idle, though they are due.
+  std::set<std::string> late_;                // Their last calls have lost their turns under a rate.
+  std::map<ShardId, Table::Handle> reviews_;  // Where each goes on.
+  bool checks_routes_ = false;                // In the sweeps that are under way.
   size_t seats_ = 1;
   bool may_call_ = false;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.

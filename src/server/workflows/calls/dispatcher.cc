@@ -4,7 +4,6 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr Duration kErasuresPeriod = 500ms;
-constexpr Duration kVersionPeriod = 5s;
 // A node that stops waits only a second for its dispatcher.
 constexpr Duration kLongestBequeathing = 500ms;
 
@@ -15,10 +14,7 @@ Dispatcher::Dispatcher(World world, Options options) : context_(std::move(world)
 void Dispatcher::set_functions(const std::vector<Function>& functions, uint64_t as_of) {
   functions_as_of_ = as_of;
   if (functions == functions_) return;
-  if (!std::exchange(functions_, functions)) ask_for_version();
-  // Its next saved table must have the workflows' versions.
-  if (roster_ && std::ranges::any_of(functions, [](const Function& it) { return !it.version.empty(); }))
-    context_.version = std::max(context_.version, kThirdClusterVersion);
+  if (!std::exchange(functions_, functions)) ask_for_partitions();
   calls_.set_functions(functions);
   function_reach_.set_functions(functions);
   if (roster_) roster_->note_new_pools();
@@ -28,14 +24,6 @@ void Dispatcher::set_limits(const std::vector<Limit>& limits) {
   if (std::exchange(limits_, limits) == limits) return;
   calls_.set_limits(limits);
   pace_sweep_.set_limits(limits);
-}
-
-void Dispatcher::ask_for_version() {
-  context_.log.cluster_version([this](const Reply<ClusterVersion>& version) {
-    if (version && std::exchange(context_.version, *version) == ClusterVersion()) ask_for_partitions();
-    if (context_.version >= kThirdClusterVersion) return;
-    context_.after(version ? kVersionPeriod : Context::kPause, [this] { ask_for_version(); });
-  });
 }
 
 void Dispatcher::ask_for_partitions() {
@@ -94,7 +82,7 @@ void Dispatcher::take_seat() {
     const bool was_owned = partition && partition->is_owned();
     has_changed |= owned[shard] != was_owned;
     if (partition && !owned[shard] && (was_owned || !expected[shard])) {
-      calls_.forget(shard);
+      if (was_owned) calls_.forget(shard);
       partition.reset();
     }
     if (!partition && (owned[shard] || expected[shard])) load(shard);
@@ -111,7 +99,8 @@ void Dispatcher::take_seat() {
 }
 
 void Dispatcher::on_loss(const std::optional<Bids>& bids) {
-  calls_.limits().loan_book().read();
+  // The others read it when they get a seat. Else each engine would read it for each that falls silent.
+  if (roster_->seat()) calls_.limits().loan_book().read();
   orphan_search_.begin(bids);
 }
 
@@ -126,13 +115,13 @@ void Dispatcher::on_letter(const ErrandLetter& letter, uint64_t time_ms) {
 }
 
 void Dispatcher::load(ShardId shard) {
-  calls_.forget(shard);
   Partition::Listener& listener = *this;
   partitions_[shard] = std::make_unique<Partition>(context_, census_, listener, layout_, shard);
 }
 
 void Dispatcher::on_left_behind(Partition& partition) {
   const ShardId shard = partition.shard();
+  calls_.forget(shard);
   load(shard);
   partitions_[shard]->own();
 }

@@ -18,6 +18,8 @@ class Dispatcher final : Partition::Listener {
  public:
   Dispatcher(World world, Options options);
 
+  // Its own engine's. Call it before `set_functions`, since their records may need that version.
+  void set_version(ClusterVersion version) { context_.version = std::max(context_.version, version); }
   // It calls none before the first time. Open calls go on, also those of a function that has gone.
   // They reflect the log up to `as_of`.
   void set_functions(const std::vector<Function>& functions, uint64_t as_of);
@@ -39,7 +41,6 @@ class Dispatcher final : Partition::Listener {
   std::vector<FunctionMetrics> describe_functions() const { return calls_.describe_functions(); }
 
  private:
-  void ask_for_version();
   void ask_for_partitions();
   void ask_for_erasures();
   void take_seat();
@@ -58,6 +59,7 @@ class Dispatcher final : Partition::Listener {
     ++changes_;
     calls_.on_change(partition, handle, note);
   }
+  void on_ready(Partition& partition) override { calls_.review(partition.shard()); }
   void on_left_behind(Partition& partition) override;
 
   enum class Leaving { kNo, kBequeathing, kTelling, kTold };
@@ -89,7 +91,8 @@ class Dispatcher final : Partition::Listener {
        [this] { return roster_->may_have_lost_calls(); }}};
   TrimSweep sweep_{context_, partitions_};
   PaceSweep pace_sweep_{context_, [this] { return roster_ && roster_->seat() == 0U; }};
-  Reach reach_{context_, layout_, [this] { return needs_functions(); }};
+  Reach reach_{context_, layout_, [this] { return needs_functions(); },
+               [this] { return !roster_ || roster_->stands_by(); }};
   std::optional<std::vector<Function>> functions_;
   std::vector<Limit> limits_;
   uint64_t functions_as_of_ = 0;

@@ -7,7 +7,8 @@ using objects::from_callback;
 using objects::Task;
 
 uint64_t Dispatcher::rests_until_ms() const {
-  if (partitions_.empty() || needs_functions() || calls_.scheduler().is_busy()) return 0;
+  if (partitions_.empty() || needs_functions() || calls_.scheduler().is_busy() || calls_.is_reviewing())
+    return 0;
   const Time paced = calls_.limits().rests_until();
   if (paced <= context_.now()) return 0;
   uint64_t due_ms =

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Bytes kOrphansTag = "$workflows/orphans";
 constexpr Duration kWatchPeriod = 500ms;
+// They fit a record even if JSON needs six bytes for each byte of their IDs.
+constexpr size_t kCallsInAList = 512;
 
 std::vector<Orphan> parse(const client::Record& record) {
   try {
@@ -30,16 +32,21 @@ struct Orphans::Run : Orphan {
 };
 
 void Orphans::bequeath(const std::vector<Orphan>& calls, const std::function<void(bool)>& done) {
-  if (calls.empty()) return done(true);
-  append(nlohmann::json(calls).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-         client::Hold::kHold, done);
+  const auto append_list = [this, calls](size_t index, const FanOut::Finish& finish) {
+    const auto rest = std::span(calls).subspan(index * kCallsInAList);
+    const nlohmann::json list = rest.first(std::min(rest.size(), kCallsInAList));
+    append(list.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), client::Hold::kHold, finish);
+  };
+  FanOut::run((calls.size() + kCallsInAList - 1) / kCallsInAList, append_list,
+              [done](const std::optional<client::Error>& error) { done(!error); });
 }
 
 // A full disk refuses a further hold, and a list that a trim may take is better than none.
-void Orphans::append(const std::string& list, client::Hold hold, const std::function<void(bool)>& done) {
+void Orphans::append(const std::string& list, client::Hold hold, const FanOut::Finish& done) {
   context_.log.append_one({.tag = kOrphansTag, .data = list, .id = context_.fresh_id("calls/"), .hold = hold},
                           [=, this](const Reply<client::Appended>& reply) {
-                            reply || hold != client::Hold::kHold ? done(reply.ok()) : append(list, {}, done);
+                            if (reply) return done({});
+                            hold == client::Hold::kHold ? append(list, {}, done) : done(reply.error());
                           });
 }
 

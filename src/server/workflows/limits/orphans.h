@@ -4,6 +4,7 @@
 #pragma once
 
 #include "server/workflows/base/context.h"
+#include "server/workflows/base/fan_out.h"
 
 namespace metalog::dispatcher {
 
@@ -31,7 +32,7 @@ class Orphans {
  private:
   struct Run;
 
-  void append(const std::string& list, client::Hold hold, const std::function<void(bool)>& done);
+  void append(const std::string& list, client::Hold hold, const FanOut::Finish& done);
   void read_until(Time until);
   void adopt(const Orphan& orphan);
   void watch(const std::shared_ptr<Run>& run);

@@ -13,8 +13,12 @@ constexpr size_t kMostBadRounds = 2;
 
 }  // namespace
 
-Reach::Reach(Context& context, const wire::Partitions& layout, std::function<bool()> is_waiting)
-    : context_(context), layout_(layout), is_waiting_(std::move(is_waiting)) {
+Reach::Reach(Context& context, const wire::Partitions& layout, std::function<bool()> is_waiting,
+             std::function<bool()> stands_by)
+    : context_(context),
+      layout_(layout),
+      is_waiting_(std::move(is_waiting)),
+      stands_by_(std::move(stands_by)) {
   rest();
 }
 
@@ -23,7 +27,7 @@ bool Reach::is_cut_off() const { return bad_rounds_ > kMostBadRounds; }
 void Reach::rest() {
   context_.after(kPeriod, [this] {
     const bool has_failed = std::exchange(log_errors_, context_.log_errors) != context_.log_errors;
-    has_failed || !missed_.empty() || is_waiting_() ? probe() : rest();
+    !stands_by_() && (has_failed || !missed_.empty() || is_waiting_()) ? probe() : rest();
   });
 }
 

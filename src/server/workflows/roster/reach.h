@@ -9,8 +9,10 @@ namespace metalog::dispatcher {
 
 class Reach {
  public:
-  // It reads nothing until the log has failed a request, or `is_waiting` gives true.
-  Reach(Context& context, const wire::Partitions& layout, std::function<bool()> is_waiting);
+  // It reads nothing until the log has failed a request, or `is_waiting` gives true. Nor does it while
+  // `stands_by` does: hundreds of engines would each read every shard, and ask the leader.
+  Reach(Context& context, const wire::Partitions& layout, std::function<bool()> is_waiting,
+        std::function<bool()> stands_by);
 
   bool is_cut_off() const;
 
@@ -22,6 +24,7 @@ class Reach {
   Context& context_;
   const wire::Partitions& layout_;
   const std::function<bool()> is_waiting_;
+  const std::function<bool()> stands_by_;
   uint64_t log_errors_ = 0;
   std::vector<ShardId> missed_;
   size_t bad_rounds_ = 0;  // In a row.

@@ -87,8 +87,8 @@ void Roster::follow() {
 void Roster::on_page(const client::Page& page) {
   for (const client::Record& record : page) take(record);
   position_ = page.next;
-  const bool stands_by = !page.more && !seat() && active_.size() == seats_;
-  stands_by ? context_.after(kStandbysPause, [this] { follow(); }) : follow();
+  const bool pauses = !page.more && stands_by();
+  pauses ? context_.after(kStandbysPause, [this] { follow(); }) : follow();
   if (page.more) return;
   read_at_ = context_.now();
   if (read_at_ >= look_at_ && !leaving_ && !has_work()) {
@@ -159,21 +159,40 @@ void Roster::take(const client::Record& record) {
   hooks_.on_others_beat(*beat);
 }
 
+// Hundreds of engines may join at once, and each reads all their beats. So the pools leave out those that
+// have no seat and are known to have no bid, or each beat would cost each pool all the members.
 void Roster::update_pools(const Beat& beat, uint64_t seq) {
-  const std::vector<std::string> names = first_members(SIZE_MAX);
+  std::vector<std::string> returned;
+  size_t rank = 0;
+  for (auto& [name, member] : members_) {
+    const bool counts = rank++ < seats_ || !member.bids || !member.bids->empty();
+    if (!std::exchange(member.is_in_pools, counts) && counts && name != context_.options.name)
+      returned.push_back(name);
+  }
+  const std::vector<std::string> names = pools_members();
   const auto writer = members_.find(beat.name);
   for (auto& [name, pool] : pools_) {
     pool.set_members(names, seats_);
-    if (writer == members_.end()) continue;
+    for (const std::string& other : returned) pool.apply(other, {}, seq);
+    if (writer == members_.end() || (!writer->second.is_in_pools && beat.name != context_.options.name))
+      continue;
     const std::optional<Bids>& bids = writer->second.bids;
     bids ? pool.apply(beat.name, bid_for(name, *bids), seq) : pool.forget(beat.name);
   }
 }
 
+std::vector<std::string> Roster::pools_members() const {
+  std::vector<std::string> names;
+  for (const auto& [name, member] : members_) {
+    if (member.is_in_pools) names.push_back(name);
+  }
+  return names;
+}
+
 void Roster::introduce(const std::string& name, Pool& pool) const {
-  pool.set_members(first_members(SIZE_MAX), seats_);
+  pool.set_members(pools_members(), seats_);
   for (const auto& [other, member] : members_) {
-    if (other != context_.options.name && member.bids)
+    if (other != context_.options.name && member.bids && member.is_in_pools)
       pool.assume(other, bid_for(name, *member.bids), member.heard);
   }
 }

@@ -33,6 +33,8 @@ class Roster {
   const std::vector<std::string>& expected() const { return expected_; }
   // Its place among those.
   std::optional<size_t> seat() const;
+  // Others have all the seats.
+  bool stands_by() const { return !seat() && active_.size() == seats_; }
   // Whether the log has answered lately. If not, others may have taken over.
   bool is_in_touch() const;
   // Until then the others can't have dropped it, and so taken its places.
@@ -68,6 +70,7 @@ class Roster {
     uint64_t boot = 0;
     Beat last;
     std::optional<Bids> bids;
+    bool is_in_pools = true;
   };
 
   void join();
@@ -83,6 +86,7 @@ class Roster {
   void update_pools(const Beat& beat, uint64_t seq);
   std::vector<std::string> first_members(size_t count, uint64_t heard_since = 0) const;
   std::vector<std::string> punctual_members() const;
+  std::vector<std::string> pools_members() const;
   void keep_beating();
   Beat own_beat() const;
   void add_bids(Beat& beat);

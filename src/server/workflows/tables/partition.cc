@@ -87,7 +87,7 @@ void Partition::begin() {
   ready_since_ = context_.now();
   context_.registry_needed = std::max(context_.registry_needed, position());
   erasures_ = saved_erasures_ = reader_.saved_erasures();
-  table().for_each([&](Table::Handle handle) { on_change(handle); });
+  listener_.on_ready(*this);
   follow();
 }
 

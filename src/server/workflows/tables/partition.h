@@ -14,8 +14,9 @@ class Partition {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // For each workflow once the partition is ready, and then after each of its notes, unless it is lost.
-    // The note is empty if there was none.
+    // It is to call the partition's `on_change` for each workflow that is in the table now.
+    virtual void on_ready(Partition& partition) = 0;
+    // After each of a workflow's notes, unless it is lost. The note is empty if there was none.
     virtual void on_change(Partition& partition, Table::Handle handle, const client::Record& note) = 0;
     // Notes that this dispatcher hadn't read have been released. It must be replaced, and may be now.
     virtual void on_left_behind(Partition& partition) = 0;
@@ -43,6 +44,8 @@ class Partition {
   void after_notes(std::function<void()> action) { waiting_.push_back({reads_, std::move(action)}); }
   // The same, though it takes an append to end a quiet partition's read.
   void soon_after_notes(std::function<void()> action);
+  // Tells the listener, or drops the workflow if it is lost.
+  void on_change(Table::Handle handle, const client::Record& note = {});
   // Its history is gone.
   void lose(Table::Handle handle);
   // How many of the metalog's erasures the table reflects.
@@ -61,7 +64,6 @@ class Partition {
   void load();
   void take_census();
   void begin();
-  void on_change(Table::Handle handle, const client::Record& note = {});
   void follow();
   void check_return(uint64_t position, bool caught_up);
   void on_page(const Reply<bool>& caught_up);

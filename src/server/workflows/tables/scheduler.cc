@@ -8,6 +8,8 @@ namespace metalog::dispatcher {
 namespace {
 
 constexpr size_t kAtOnce = 64;
+// One that takes longer may be waiting for a shard that is down. It goes on, but leaves its place to others.
+constexpr Duration kLongestInPlace = 500ms;
 constexpr Duration kPauseWithoutZone = 1min;
 
 std::optional<client::Error> keep(MaybeSchedule& /*schedule*/) { return {}; }
@@ -50,8 +52,17 @@ LateSchedule Scheduler::latest() const {
 }
 
 void Scheduler::begin_next() {
-  for (; !queue_.empty() && under_way_ < kAtOnce; ++under_way_)
-    read(queue_.extract(draw_fairly(queue_, context_.random)).value());
+  while (!queue_.empty() && places_.size() < kAtOnce) {
+    const std::string prefix = std::move(queue_.extract(draw_fairly(queue_, context_.random)).value());
+    places_[prefix] = ++attempts_;
+    context_.after(kLongestInPlace, [this, prefix, attempt = attempts_] {
+      const auto place = places_.find(prefix);
+      if (place == places_.end() || place->second != attempt) return;
+      places_.erase(place);
+      begin_next();
+    });
+    read(prefix);
+  }
 }
 
 void Scheduler::read(const std::string& prefix) {
@@ -134,7 +145,7 @@ void Scheduler::fail(const std::string& prefix, const client::Error& error) {
 }
 
 void Scheduler::finish(const std::string& prefix, std::optional<Duration> again_after) {
-  --under_way_;
+  places_.erase(prefix);
   if (again_after || awake_.at(prefix).was_woken_again) {
     context_.after(again_after.value_or(0s), [this, prefix] {
       queue_.insert(prefix);

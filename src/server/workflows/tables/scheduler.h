@@ -45,7 +45,8 @@ class Scheduler {
   std::optional<uint64_t> restore_;     // The log's last, or zero.
   std::map<std::string, Awake> awake_;  // By prefix.
   std::set<std::string> queue_;
-  size_t under_way_ = 0;
+  std::map<std::string, uint64_t> places_;  // By prefix: the number of the attempt that has one.
+  uint64_t attempts_ = 0;
   uint64_t starts_ = 0;
 };
 
