@@ -74,9 +74,9 @@ class Backlog : public Undispatched {
 
 TEST_F(Backlog, ChangesHandsOverManyTurns) {
   dispatchers[1].boot();
-  EXPECT_LE(
-      largest_change_until([&] { return dispatchers[0].metric("dispatcher_backlog") < kWorkflows * 2 / 3; }),
-      2 * kInATurn);
+  EXPECT_LE(largest_change_until(
+                [&] { return dispatchers[0].metric("dispatcher_backlog") < kWorkflows * 2.0 / 3; }),
+            2 * kInATurn);
   await_seats();
   cluster.run_for(100ms);
   EXPECT_NEAR(total("dispatcher_backlog"), kWorkflows, 10);
@@ -90,7 +90,8 @@ TEST_F(Backlog, ChangesItsFunctionOverManyTurns) {
   const double before = total("dispatcher_backlog");
   dispatchers[0].take_functions();
   EXPECT_EQ(total("dispatcher_backlog"), before);
-  EXPECT_LE(largest_change_until([&] { return total("dispatcher_backlog") < kWorkflows / 2; }), 2 * kInATurn);
+  EXPECT_LE(largest_change_until([&] { return total("dispatcher_backlog") < kWorkflows / 2.0; }),
+            2 * kInATurn);
   // The first change is still under way.
   options.functions = {{.prefix = "ship", .concurrency = 2, .timeout = 2s}};
   dispatchers[0].take_functions();
@@ -127,6 +128,7 @@ TEST_F(Part, SchedulesThatWaitForAShardLeaveTheirPlacesToOthers) {
 TEST_F(Part, MoreOpenCallsAreListedThanOneRecordHolds) {
   constexpr uint32_t kCalls = 1200;
   std::vector<dispatcher::Orphan> open;
+  open.reserve(kCalls);
   for (uint32_t i = 0; i < kCalls; ++i)
     open.push_back({text(i, std::string(kMaxTagBytes - 4, '\1')), 0, 7, 1, UINT64_MAX});
   dispatcher::Orphans orphans(context);
