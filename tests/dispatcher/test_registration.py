@@ -1,6 +1,8 @@
 """An admin adds, changes and removes functions while the cluster runs."""
 
 import json
+import threading
+import time
 
 import test_calls
 from api import Api
@@ -29,6 +31,37 @@ class Registration(test_calls.FunctionCase):
             self.assertEqual(self.do("functions", "remove", "ship/"), "")
             eventually("nothing is held", lambda: not self.do("held", "$workflows/"))
             self.do("trim", "--before", str(int(self.do("tail")) + 1))
+
+    def test_a_call_keeps_its_place_while_its_function_is_removed_and_registered_again(self):
+        admitted, has_ended = [], threading.Event()
+        self.addCleanup(has_ended.set)
+
+        def limited(call):
+            if call.get("places"):
+                admitted.append((call["id"], has_ended.is_set()))
+                has_ended.wait()
+                self.do("append", call["id"], "{}", "--id", "result", "--end-workflow")
+            else:
+                last = self.show(call["id"])["history"][-1]["seq"]
+                self.do("append", call["id"], '{"limit": "dhl"}', "--id", f"workflow/suspend/{last}")
+            return test_calls.DONE
+
+        self.begin(LocalCluster, engines=1)
+        url = f"http://127.0.0.1:{self.serve(limited).port}/"
+        register = "functions", "register", "ship/", url, "--call-timeout", "600"
+        self.do(*register)
+        self.do("limits", "set", "ship/", "dhl", "--concurrency", "1")
+        self.do("workflows", "start", "ship/1")
+        eventually("the first has the place", lambda: admitted)
+        self.do("functions", "remove", "ship/")
+        time.sleep(2)  # For the dispatcher to see that. On a slow machine the test only proves less.
+        self.do(*register)
+        self.do("workflows", "start", "ship/2")
+        self.await_state("ship/2", "waiting")
+        time.sleep(2)
+        has_ended.set()
+        self.await_state("ship/2", "ended")
+        self.assertEqual(admitted, [("ship/1", False), ("ship/2", True)])
 
     def test_instances_that_register_the_same_share_one_date(self):
         self.begin(LocalCluster)

@@ -241,7 +241,9 @@ class Driver final : public DispatcherThread {
     const bool has_functions = !options_.dispatcher.functions.empty() || registry.has_functions();
     has_functions ? schedules_.reset() : look_for_schedules();
     if (!has_functions && !schedules_ && !dispatcher_) return;
-    const bool dispatches = has_functions || !schedules_ || schedules_->exist;
+    // Its open calls keep their places under limits, should a function be registered again meanwhile.
+    const bool dispatches =
+        has_functions || !schedules_ || schedules_->exist || (dispatcher_ && dispatcher_->has_open_calls());
     if (dispatches != dispatcher_.has_value()) {
       retire_at_ = monotonic_now() + kRetirementDelay;
       give_up_at_ = kNever;
