@@ -138,6 +138,15 @@ assert.equal(
   0,
 );
 
+// What the SDK has given out fits where its type does, as when dead letters are put back.
+assert.deepEqual(await queue.putMany([job]), [{ duplicate: true }]);
+await assert.rejects(queue.putMany([{ ...job, delay: 60 }]), /not delay/);
+await assert.rejects(queue.putMany([{ body: 1, retry: 3 }]), /not retry/);
+await client.append("options/original", "a");
+await client.appendBatch("options/copy", (await client.read("options/original")).records);
+assert.equal(String((await client.latest("options/copy")).data), "a");
+await assert.rejects(client.appendBatch("t", [{ data: "", tag: "another" }]), /not tag/);
+
 // No `catch` in the workflow hides it.
 let runs = 0;
 for (const [name, given] of Object.entries({

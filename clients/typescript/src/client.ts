@@ -45,6 +45,12 @@ const CLIENT: Known<ClientOptions> = {
   maxPendingBytes: true,
 };
 const ENTRY: Known<Entry> = { data: true, id: true, also: true };
+const REST_OF_RECORD: Known<Omit<LogRecord, keyof Entry>> = {
+  seq: true,
+  tag: true,
+  time: true,
+  batchContinues: true,
+};
 const BATCH: Known<BatchOptions> = { ...CALL, ifLast: true, hold: true, release: true, since: true };
 const APPEND: Known<AppendOptions> = { ...BATCH, id: true, also: true };
 const LATEST: Known<LatestOptions> = { ...CALL, upto: true };
@@ -104,7 +110,8 @@ export class Client {
   /** Appends all the entries or none, numbered in a row. */
   appendBatch(tag: string, entries: readonly Entry[], options: BatchOptions = {}): Promise<Appended> {
     const make = (): request.Request<Appended> => {
-      for (const entry of entries) checkOptions(entry, ENTRY);
+      for (const entry of entries)
+        checkOptions(entry, ENTRY, "seq" in Object(entry) ? REST_OF_RECORD : undefined);
       return request.appendBatch(tag, entries, options);
     };
     return this.#append(make, options, BATCH);

@@ -9,8 +9,11 @@ export const CALL: Known<CallOptions> = { timeoutMs: true, signal: true };
 /** For the place after the last argument of a call that has no options. */
 export const NONE: Known<object> = {};
 
-/** `known` has the options as its keys. One that is undefined is as good as missing. */
-export function checkOptions(options: unknown, known: object): void {
+/**
+ * `known` has the options as its keys. One that is undefined is as good as missing. `ignored` has the further
+ * fields of an object that the SDK has given out, and whose type fits here.
+ */
+export function checkOptions(options: unknown, known: object, ignored: object = NONE): void {
   if (options === undefined) return;
   if (typeof options !== "object" || options === null || Array.isArray(options))
     throw refusal(
@@ -19,8 +22,8 @@ export function checkOptions(options: unknown, known: object): void {
     );
   if (options instanceof AbortController && "signal" in known) return; // As `fetch` takes one.
   for (const name in options) {
-    if (!Object.hasOwn(known, name) && (options as Record<string, unknown>)[name] !== undefined)
-      throw refusal(known, name);
+    if (Object.hasOwn(known, name) || Object.hasOwn(ignored, name)) continue;
+    if ((options as Record<string, unknown>)[name] !== undefined) throw refusal(known, name);
   }
 }
 

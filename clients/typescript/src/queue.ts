@@ -49,6 +49,14 @@ export interface Job<T = unknown> extends Delivery<T> {
 
 const QUEUE: Known<QueueOptions> = { leaseMs: true, attempts: true };
 const NEW_JOB: Known<NewJob> = { body: true, id: true, delayMs: true };
+const REST_OF_JOB: Known<Omit<Job, keyof NewJob>> = {
+  attempt: true,
+  receipt: true,
+  queue: true,
+  ack: true,
+  retry: true,
+  extend: true,
+};
 const PUT = { ...CALL, id: true, delayMs: true };
 const TAKE = { ...CALL, max: true, waitMs: true };
 
@@ -94,7 +102,7 @@ export class Queue<T = unknown> {
     checkOptions(options, CALL);
     const texts = jobs.map((job) => {
       if (!isObject(job) || !("body" in job)) throw invalid("each job must be an object with a `body`");
-      checkOptions(job, NEW_JOB);
+      checkOptions(job, NEW_JOB, "receipt" in job ? REST_OF_JOB : undefined);
       const { body, id, delayMs = 0 } = job;
       const delay = delayMs === 0 ? "" : `,"delay":${JSON.stringify(delayMs / 1000)}`;
       return `{"body":${jsonOf("the job", body)}${id === undefined ? "" : `,"id":${JSON.stringify(id)}`}${delay}}`;
