@@ -122,6 +122,20 @@ TEST_F(ObjectLosses, ADeletedQueueDeliversOnlyLaterJobs) {
   EXPECT_EQ(bodies_of(take_patiently(second)), "3");
 }
 
+TEST_F(ObjectLosses, TheLogsFirstRecordIsAcknowledgedOnceItsQueueIsForgotten) {
+  put("1");
+  ASSERT_EQ(tail(), 1);
+  EXPECT_EQ(bodies_of(take(first, {1, 1h, 5})), "1");
+  release("jobs");
+  release(items_of("jobs"));
+  for (int round = 0; round < 2; ++round) {
+    second.log().append_one({.tag = "filler"}, kSucceeds);
+    cluster.run_for(50ms);
+    trim_all(true);
+  }
+  EXPECT_TRUE(call(first, &Objects::use_queue, "jobs", Settle{{1, 1}}));
+}
+
 TEST_F(ObjectLosses, NoTrimmedRecordButAValueDeletesAJob) {
   for (const char* body : {"1", "2"}) {  // The queue is new, and then deleted.
     put(body);

@@ -76,9 +76,10 @@ Task<Reply<std::string>> find_letter_to_put_back(World& world, const RepeatedPut
   co_return std::string();
 }
 
-// Nothing is known of an item that may have been trimmed or erased.
+// Nothing is known of an item that may have been trimmed or erased. Going forward, a read of the log's first
+// record would have no position, and so wouldn't be told of a forgetting.
 Task<Reply<bool>> never_had(const World& world, const std::string& items, uint64_t item) {
-  const client::Read read{.tag = items, .after = item - 1, .upto = item, .limit = 1};
+  const client::Read read{.tag = items, .after = item - 1, .upto = item, .limit = 1, .backward = true};
   const Reply<Page> page = co_await world.read(read);
   if (!page && page.error().retry) co_return page.error();
   co_return page ? page->empty() : failed_with(page, ErrorCode::kBeyondTail);
