@@ -22,7 +22,7 @@ Disbelieving all that were written after some cluster version would end that, bu
 ## The search for old restarts
 The cluster doesn't know its tenants' prefixes, since tokens are kept nowhere. So the search lists a copy if:
 
-- the original's own record just before the copy names it, or
+- the original's own record just before the copy names it, or its list does, or
 - the original begins as the copy does up to that one's last slash, so that any prefix which ends with a slash and covers the copy covers both, or
 - the operator has given a prefix that both have, or the cluster has no tokens.
 

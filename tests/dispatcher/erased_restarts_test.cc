@@ -145,6 +145,19 @@ TEST_F(ErasedRestarts, WithNoListAreListedForAnotherPrefixOnlyIfThatOrTheOperato
   EXPECT_EQ(try_to_erase("acme/customer"), "");
 }
 
+TEST_F(ErasedRestarts, ThatTheirOriginalsListsNameAreNotDoubted) {
+  start_and_fail("ship/1");
+  restart("ship/1", "other/1");
+  claim_to_be_copy("other/2", "ship/2");
+  list_unsealed("ship/2", "other/2");
+  claim_to_be_copy("evil/copy", "ship/1");
+  trim_all();
+  using testing::ElementsAre, testing::Key;
+  const dispatcher::OldCopies found = search();
+  EXPECT_THAT(found.listed, ElementsAre(Key("other/1"), Key("other/2")));
+  EXPECT_THAT(found.doubted, ElementsAre(Key("evil/copy")));
+}
+
 TEST_F(ErasedRestarts, WithNoListAreListedThoughAnotherListIsSpoilt) {
   claim_to_be_copy("evil/copy", "evil/original");
   list_unsealed("evil/original", "x", text("restarted/sealed/", history("evil/copy").at(0).seq, "/end"));

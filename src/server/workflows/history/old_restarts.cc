@@ -23,6 +23,10 @@ bool starts_a_copy(const client::Record& note) {
   return note.id == wire::kStartId && json::View::of(note.data)["nonce"].text() == "restart";
 }
 
+bool names(const client::Record& record, Bytes copy) {
+  return record.id.starts_with(wire::kRestartedPrefix) && json::View::of(record.data)["as"].text() == copy;
+}
+
 // One tag, or its tenant's quota, can have caused any other error.
 bool ends_the_search(const client::Error& error) {
   using enum ErrorCode;
@@ -144,18 +148,31 @@ class OldRestarts : public std::enable_shared_from_this<OldRestarts> {
               [=, this](const Reply<client::Page>& page) {
                 if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
                 const std::optional<client::Record> last = page ? page->first() : std::nullopt;
-                if (last && last->id.starts_with(wire::kRestartedPrefix) &&
-                    json::View::of(last->data)["as"].text() == copy)
-                  return list(original, copy, copied_at, finish);
-                found_.doubted[copy] = original;
-                finish({});
+                last&& names(*last, copy) ? list(original, copy, copied_at, finish)
+                                          : ask_list(original, copy, copied_at, finish);
               });
   }
 
+  // A restart since release 0.6.0 has made a list, which outlasts the original's records.
+  void ask_list(const std::string& original, const std::string& copy, uint64_t copied_at,
+                const Finish& finish) {
+    log_.read({.tag = list_of(original)}, [=, this](const Reply<client::Page>& page) {
+      if (!page && page.error().code != ErrorCode::kTrimmed) return finish(page.error());
+      for (const client::Record& listed : page ? *page : client::Page()) {
+        if (names(listed, copy) && json::View::of(listed.data)["copied"].spelling() == "true")
+          return list(original, copy, copied_at, finish);
+      }
+      found_.doubted[copy] = original;
+      finish({});
+    });
+  }
+
+  std::string list_of(Bytes original) const {
+    return wire::restarts_tag_of(original, [this](Bytes tag) { return layout_.home_of(tag); });
+  }
+
   void list(const std::string& original, const std::string& copy, uint64_t copied_at, const Finish& finish) {
-    const std::string list =
-        wire::restarts_tag_of(original, [this](Bytes tag) { return layout_.home_of(tag); });
-    list_copy(log_, list, copy, text(copied_at, "/end"), R"(,"copied":true)", {},
+    list_copy(log_, list_of(original), copy, text(copied_at, "/end"), R"(,"copied":true)", {},
               [=, this](const Reply<client::Appended>& reply) {
                 if (!reply) return finish(reply.error());
                 found_.listed[copy] = original;
