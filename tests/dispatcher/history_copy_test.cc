@@ -270,10 +270,36 @@ TEST_F(Copies, KeepSignalsClosedThatWereClosedAfterTheCut) {
   begin();
   step("label", kFailure);
   add("signal/late", kSuccess);
-  add("workflow/closed", "");
+  add("workflow/closed", R"("from_outside":true)");
   step("$close signals 1");
   fail_at("label");
   EXPECT_THAT(copied(), ElementsAre("signal/late", "workflow/closed"));
+}
+
+TEST_F(Copies, KeepSignalsClosedThatAnEarlierReleaseHasClosedFromOutside) {
+  begin();
+  step("label", kFailure);
+  add("workflow/closed", "");
+  fail_at("label");
+  EXPECT_THAT(copied(), ElementsAre("workflow/closed"));
+}
+
+TEST_F(Copies, TakeSignalsUntilTheyGetToTheWorkflowsOwnClosing) {
+  begin();
+  step("label", kFailure);
+  add("workflow/closed", "");
+  step("$close signals 1");
+  fail_at("label");
+  EXPECT_THAT(copied(), IsEmpty());
+}
+
+TEST_F(Copies, KeepSignalsClosedThatTheWorkflowHasClosedBeforeTheCut) {
+  begin();
+  add("workflow/closed", "");
+  step("$close signals 1");
+  step("label", kFailure);
+  fail_at("label");
+  EXPECT_THAT(copied(), ElementsAre("workflow/closed", "step/$close signals 1"));
 }
 
 TEST_F(Copies, KeepSignalsClosedThatWereClosedBeforeACheckpoint) {

@@ -37,7 +37,8 @@ class ClosedSignals(Stories):
     def test_a_closing_keeps_out_the_sdks_whose_checkpoints_would_release_it(self, id):
         workflow.start(self.client, id, [False, 0])
         workflow.close_signals(self.client, id)
-        self.assertEqual(json.loads(self.client.by_id(id, "workflow/closed").data), {"workflow_format": 7})
+        note = json.loads(self.client.by_id(id, "workflow/closed").data)
+        self.assertEqual(note, {"workflow_format": 7, "from_outside": True})
         self.call(id, "closing_till")
         self.assert_ends(id, result=0)
 

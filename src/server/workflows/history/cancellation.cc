@@ -258,7 +258,7 @@ void close_signals(Log& log, const Addressee& to, const Callback<bool>& done) {
     if (standing->state == State::kEnded) return done(false);
     if (const auto refusal = refusal_for(to, *standing)) return done(*refusal);
     // An earlier SDK's checkpoint would release this record, so that SDK must refuse the history.
-    append_once(log, to, kClosedId, R"({"workflow_format":7})", done);
+    append_once(log, to, kClosedId, R"({"workflow_format":7,"from_outside":true})", done);
   });
 }
 

@@ -280,6 +280,15 @@ class Copier {
           R"({"error":"its workflow has failed, and was restarted"})");
   }
 
+  // If the workflow's own code has closed them after the cut, the copy's does so too, once it gets there.
+  // Until then it may need a signal that the original never got to wait for.
+  bool stays_closed(const Record& note) const {
+    const auto fields = View::of(note.data);
+    if (fields["at_end"].exists()) return false;
+    const auto closes = [](const Step& it) { return it.name.starts_with(kClosingStepPrefix); };
+    return note.seq < cut_ || fields["from_outside"].exists() || std::ranges::none_of(steps(), closes);
+  }
+
   void place_if_copied(const NamedRecord& own) {
     const auto& [name, record, step] = own;
     if (step != nullptr) {
@@ -288,8 +297,7 @@ class Copier {
         place(record->seq, name, record->data);
       if (record == step->first_call && record->seq < cut_ && is_resumed(*step) && !step->is_abandoned())
         place_closed_claim(name, *record);
-    } else if (name.starts_with(wire::kSignalPrefix) ||
-               (name == kClosedId && !View::of(record->data)["at_end"].exists()) ||
+    } else if (name.starts_with(wire::kSignalPrefix) || (name == kClosedId && stays_closed(*record)) ||
                (record->seq < cut_ && begins_with_any(name, {"patch/", "old/", "wait/"}))) {
       place(record->seq, name, record->data);
     } else if (record->seq < cut_ && begins_with_any(name, {"sleep/", "deadline/"})) {

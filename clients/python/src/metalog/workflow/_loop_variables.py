@@ -83,8 +83,8 @@ class LoopVariables:
                     name = it.reading.name
                     raise Overwritten(
                         f"the undo of the step {it.step!r} reads {name!r}, which has changed since that "
-                        f"step: bind it or a copy of it, as in `lambda key, done, {name}={name}: ...`, "
-                        "or use `done.value`"
+                        f"step: bind it, as in `lambda key, done, {name}={name}: ...`, or bind "
+                        f"`deepcopy({name})` if it is changed in place, or use `done.value`"
                     )
 
 
