@@ -30,7 +30,7 @@ In release 0.6.0, testers found six ways in which `promote` said that nothing wa
 | restores | The command checks its claim before it prints `--join`, and claims once the data is in place. An interrupted one can claim by its `replaced-N` folders. |
 | upgrades | A place with no claim belongs to whoever continues its newest life. The case `old-backup-and-standby-are-upgraded` passed with both sites upgraded, with either alone, and with a decision of 0.6.0. |
 | late attempts | A step that lands late finds its key taken, or names an incarnation that its site continues. |
-| slow disks and buckets | A copier rests while it claims, and keeps what it has read. The first look begins at the metalog's step, so it is one request however many restarts there have been. A copier that joins a life, and each command, read the whole row once. |
+| slow disks and buckets | A copier rests while it claims, and keeps what it has read. The first look begins at the metalog's step, so it is two requests however many restarts there have been. If the row lacks that step, it reads the whole row. A copier that joins a life, and each command, read the whole row once. |
 | 600 engines | They take no part. Each copier sends the leader one more message a second. |
 
 ## Checks

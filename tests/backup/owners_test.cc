@@ -179,6 +179,52 @@ TEST_F(Owners, OldSiteThatComesBackAcknowledgesNothing) {
   EXPECT_TRUE(cluster.state().handover().stops_log);
 }
 
+class OwnersWithASecondBackup : public Owners {
+ protected:
+  OwnersWithASecondBackup() {
+    for (Host* copier : copiers) copier->crash();
+    const auto make = [this](Env& env) {
+      ContinuousOptions options = continuous;
+      options.copying.seeds = members_of(cluster);
+      options.bucket = &second;
+      return make_continuous_backup(env, options);
+    };
+    follower =
+        &cluster.world().add_host("follower", make_address(Role::kEngine, 99), make, {.fresh_address = true});
+  }
+  ~OwnersWithASecondBackup() override { follower->crash(); }
+
+  void expect_no_append() {
+    for (int id = 0; id < 20; ++id)
+      EXPECT_FALSE(cluster.engine(0).call(append_of("orders", text("late", id)), 200ms).ok());
+    EXPECT_EQ(cluster.state().tail(), SeqNum(5));
+  }
+
+  SimBucket second{1};
+  Host* follower = nullptr;
+};
+
+TEST_F(OwnersWithASecondBackup, ItsStepsHideNoDecision) {
+  for (int round = 0; round < 3; ++round) {
+    cluster.run_for(1s);
+    ASSERT_TRUE(backup::take_over(second, cluster.world().cluster(), cluster.state()));
+  }
+  cluster.run_for(1s);
+  follower->crash();
+  ASSERT_TRUE(standby.promote(true));
+  ASSERT_GT(cluster.state().handover().step, bucket.keys_with("handovers/").size());
+  restart();
+  expect_no_append();
+}
+
+TEST_F(OwnersWithASecondBackup, ItsLookDoesNotEndTheWaitForTheFirst) {
+  cluster.run_for(1s);
+  ASSERT_TRUE(standby.promote(true));
+  restart();
+  for (Host* copier : copiers) copier->disk().options = {.min_latency = 3s, .max_latency = 3s};
+  expect_no_append();
+}
+
 TEST_F(Owners, StartWaitsOnlySoLongForABucketThatIsDown) {
   bucket.faults.is_down = true;
   restart();
@@ -308,6 +354,20 @@ TEST_F(RealHistory, PlainRestoreGivesNoAbandonedHistoryDuringANewCopy) {
   run_both_for(2s);
   EXPECT_EQ(find()->name().tail, SeqNum(10));
   EXPECT_EQ(find({.time_ms = now_ms()})->name().tail, SeqNum(15));
+}
+
+TEST_F(RealHistory, PlainRestoreDoesNotGuessAfterOneThatNeverStarted) {
+  const auto claim_for = [this](const backup::PointChoice& choice) {
+    SimCluster site(same_shape());
+    ASSERT_TRUE(download(choice) && restore(site) && site.settle());
+    ASSERT_TRUE(
+        backup::claim(bucket, *backup::read_place(bucket), site.state(), backup::Claim::Kind::kTaken));
+  };
+  claim_for({.upto = SeqNum(10)});
+  ASSERT_FALSE(find());
+  EXPECT_THAT(find().failure().message, HasSubstr("through record 15"));
+  claim_for({.time_ms = now_ms()});
+  EXPECT_EQ(find()->name().tail, SeqNum(15));
 }
 
 TEST_F(RealHistory, UptoTakesTheOwnersHistoryOrRefuses) {

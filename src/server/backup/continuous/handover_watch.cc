@@ -3,6 +3,19 @@
 #include "server/backup/continuous/place.h"
 
 namespace metalog::backup {
+namespace {
+
+// A cluster that has just started waits for its first look, so that begins at the metalog's step. But the
+// number may be from another backup's place, and this one's row may have ended earlier, with a decision.
+Result<Steps> read_news(Bucket& bucket, const Steps& known, uint64_t metalogs_step) {
+  if (known.origin == 0 && metalogs_step > 1) {
+    Result<Steps> recent = read_steps(bucket, {.row = known.row, .newest = {metalogs_step - 1}});
+    if (!recent || recent->origin != 0) return recent;
+  }
+  return read_steps(bucket, known);
+}
+
+}  // namespace
 
 std::string HandoverWatch::problem() const {
   if (is_promoted()) return "its standby has been promoted, and has taken the backup's place over";
@@ -24,10 +37,10 @@ void HandoverWatch::poll() {
 
 void HandoverWatch::look() {
   const State& state = feed_.state();
-  // A cluster that has just started waits for this look, so it skips the steps that the metalog has had.
-  if (!has_looked_) steps_ = {.row = last_restore_of(state), .newest = state.handover()};
+  if (!has_looked_) steps_ = {.row = last_restore_of(state)};
   look_at_ = env_.now + options_.interval;
-  task_->start([bucket = options_.bucket, known = steps_] { return read_steps(*bucket, known); },
+  task_->start([bucket = options_.bucket, known = steps_,
+                step = state.handover().step] { return read_news(*bucket, known, step); },
                [this](Steps steps) {
                  has_looked_ = true;
                  if (steps.origin == feed_.state().origin()) steps_ = std::move(steps);
@@ -43,6 +56,8 @@ void HandoverWatch::tell() {
                                  : steps_.row == last_restore_of(state) ? steps_.newest
                                                                         : entry::Handover();
   const bool is_news = newest.step > state.handover().step && state.version() >= kThirdClusterVersion;
+  // `metalog backup --follow` may look at another place than the one whose first look the leader awaits.
+  if (options_.node.empty() && !is_news) return;
   if (told == told_ && env_.now < told_at_ + (is_news ? Periods(options_).tick : options_.interval)) return;
   told_ = told;
   told_at_ = env_.now;

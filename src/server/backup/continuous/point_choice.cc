@@ -44,6 +44,14 @@ std::string describe(const WholePoint& point) {
   return text("--point ", PointId::of(point).name(), ", through record ", point.name.tail);
 }
 
+// A restore claims the place before its cluster starts, and may have been given up since.
+bool awaits_a_restores_start(const Place& place) {
+  const Steps& steps = place.steps;
+  return steps.claim && steps.claim->link && place.newest_life() != nullptr &&
+         place.newest_life()->restore != steps.row &&
+         (steps.decisions.empty() || steps.decisions.back().restore != steps.row);
+}
+
 Result<MaybePoint> of_the_owner(Bucket& bucket, const Place& place, std::optional<SeqNum> upto) {
   Result<MaybePoint> own =
       place.history ? newest_whole_point(bucket, place.lives, *place.history, upto.value_or(SeqNum::max()))
@@ -54,13 +62,19 @@ Result<MaybePoint> of_the_owner(Bucket& bucket, const Place& place, std::optiona
         kDisputed, ". If that is lost, choose with --at or --point. The copy that has backed up last has ",
         describe(**own))};
   }
-  if (!upto) return own;
+  if (!upto && !(*own && awaits_a_restores_start(place))) return own;
   Result<MaybePoint> closer = newest_among(bucket, place.lives, [&](const Life& /*life*/, Points& points) {
     std::erase_if(points, [&](const PointName& point) {
-      return point.tail > *upto || (*own && point.tail <= (*own)->name.tail);
+      return point.tail > upto.value_or(SeqNum::max()) || (*own && point.tail <= (*own)->name.tail);
     });
   });
   if (!closer) return closer;
+  if (*closer && !upto) {
+    return Failure{
+        text("an earlier restore has gone back, and its cluster has backed nothing up. For the log from "
+             "before that restore, give ",
+             describe(**closer), ". For the same log again, give ", describe(**own))};
+  }
   if (!*closer || (*own && continues((*closer)->state, place.history->newest()))) return own;
   return Failure{text("a history that has been abandoned comes closer to record ", *upto, ". For that, give ",
                       describe(**closer), *own ? ". For the real history, give " + describe(**own) : "")};
