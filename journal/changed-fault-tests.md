@@ -834,3 +834,16 @@ A model that wrote none of those three changes read them, and agrees. It also re
 `test_a_handover_and_the_way_back_lose_nothing` killed a standby, and repeated `promote` until it was refused. On a busy machine the cluster then once said that it had stopped for a handover. The first `promote` must have come before the process had ended (reasoned), and it rightly asked the old site to stop.
 The test now waits for the process, and expects the very first `promote` to be refused, which is stricter.
 A model that didn't write the change has checked it.
+
+## With one owner for a backup's place
+A model that wrote none of these changes read them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ContinuousAfterARestore`, `ContinuousAfterFoldersArePutBack` and `test_continuous_backup.py` | They take the place over. | As strict. `Owners` and `test_standby.py` demand the refusal without that. |
+| `ErasuresReachTheOldLifeOrRefuseIt` | It no longer demands a sweep of the old life. | That sweep is gone. Two new stories demand that the life is deleted, with all its erased bytes, but only after `sweep`. |
+| `FillsNoLostPointWithOtherRecords` | It no longer demands that there is one life. | Its verdict is the same. Its scene is now that of a new life, since no other history can write into the old one. |
+| `SweepsOnlyOnceInItsInterval`, `HostThatWasDownJoinsAtThePromotionsPoint` | Their scenes wait for a point, or find it by its time. | As strict. |
+| `FolderKeepsTheContract`, the simulated standby, `test_standby.py` | They have further checks. | Stricter. |
+| `test_trouble.py` | A trim with one witness left is told that it can't be confirmed. | The rule has changed. The trim must still show. |
+| The recorder | It passes `--take-over` and `--same-names`, and accepts that `--upto` refuses to choose between two histories. | The last was looser, since that point then went unjudged. It now restores the point that the refusal names for the real history. |

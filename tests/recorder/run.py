@@ -357,6 +357,11 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None
     words = [faulty_cluster.BIN, "restore", *source, "--config", c.config, *(f"--name={it}" for it in names)]
     words += ["--take-over"] * (on_new_hosts and "backup" in c.tables)
     done = site.force() if site else subprocess.run(words, capture_output=True, text=True)
+    real = re.search(r"For the real history, give --point ([\d.]+),", done.stderr)
+    if real and is_rightly_refused(c, int(source[-1]), done):
+        at = words.index("--upto")
+        words[at : at + 2] = ["--point", real[1]]
+        done = subprocess.run(words, capture_output=True, text=True)
     if "--upto" in source and is_rightly_refused(c, int(source[-1]), done):
         first.write(op="met", promise="P17 (refused)", t1=0)
         return [] if c.healthy(60) else [("P20", "no healthy cluster after a restore that was refused")]

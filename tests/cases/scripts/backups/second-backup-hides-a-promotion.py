@@ -7,7 +7,7 @@ import os
 import subprocess
 import time
 
-from kit.case import BIN, CONTROL, scratch, spawn, until, verdict
+from kit.case import BIN, CONTROL, scratch, spawn, verdict
 from kit.far_store import Standby, await_backup, backed_up_site, client_of
 from metalog import MetalogError
 
