@@ -1,5 +1,5 @@
-"""A cluster has a standby, and `backup --follow` makes a second backup into a local folder. The site loses its
-way to the standby's bucket, and restarts three times. The standby is promoted by force. Then the old site
+"""A cluster has a standby, and `backup --follow` makes a second backup into a local folder. The site loses
+its way to the standby's bucket, and restarts three times. The standby is promoted by force. Then the old site
 starts again, and reaches the bucket. Right: it refuses appends. --control: there is no second backup.
 """
 
