@@ -298,6 +298,18 @@ TEST_F(LostChunks, TakeNoAcknowledgedCommandWithThem) {
   EXPECT_EQ(engine(0).call(Read{.tag = other_tag}, 5s).error, ErrorCode::kTrimmed);
 }
 
+// Its answer doesn't wait for witnesses, so its commit must, as long as they answer.
+TEST_F(LostChunks, NorAChangeOfMembers) {
+  acknowledge(tag, "last");
+  const wire::AddCommand add{cluster.add_node(Role::kRelay).member};
+  const size_t stall = stall_witnesses();
+  cluster.world().scheduler().after(500ms, [&] { network().remove_filter(stall); });
+  carry_out(cluster, add);
+  lose_chunks_and_power();
+  expect_every_number_to_be_kept();
+  EXPECT_NE(cluster.state().member_at(add.member.address()), nullptr);
+}
+
 TEST_F(LostChunks, NorOneThatCameWhileNoWitnessAnswered) {
   lose_a_trim(cluster, cluster.hosts(Role::kStorage));
 }
