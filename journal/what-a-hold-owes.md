@@ -29,6 +29,7 @@ A tag that its own last record has released owes nothing, since a trim past that
 - **Restores and refills** bring held files and a log, from which the same number follows.
 - **Upgrades.** The holds' samples lie under a key of the index that 0.6.0 never reads. Holds that it took count fully once a trim has passed them. So a loop with millions of small held tags can be full at once after its upgrade, with the room that it had before.
 - **Quotas** still count records' bytes. **Late attempts** and **slow disks** don't matter, nor do **engines**.
+- **A node's loops** share a disk, so each counts [what all of them owe](bugs/lifetime/small-holds-of-several-loops-fill-their-disk.md).
 - **Tag pages** count the owed room as taken, and give way.
 
 ## Results

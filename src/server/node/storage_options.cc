@@ -12,6 +12,7 @@ StorageOptions storage_options(const Config& config, const NodeConfig& node, std
   options.log.open_segments = raise_file_limit() / 4 / node.loops;
   options.pages.most_files = std::min(options.pages.most_files, options.log.open_segments);
   options.pages.disk_bytes = std::make_shared<std::atomic<uint64_t>>();
+  options.owed_on_disk = std::make_shared<std::atomic<uint64_t>>();
   return options;
 }
 

@@ -75,7 +75,7 @@ void Checkpointer::poll() {
 // A program that is still writing would take the ballast's room too, so it is given up only for a trim,
 // or for a rewrite that needs no more.
 void Checkpointer::keep_room() {
-  context_.log.keep_free(context_.held_disk.cost().owed_bytes);
+  context_.log.keep_free(context_.held_disk.all_owed_bytes());
   const bool trim_waits =
       !context_.trims_awaiting_writes.empty() || context_.checkpoints_done < context_.checkpoints_wanted;
   ballast_released_ = trim_waits && (ballast_released_ || context_.log.full());

@@ -78,7 +78,7 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
                .anchored = anchor.seen()},
               *this),
         page_memory_(options.pages.memory_bytes, options.log.recent_bytes),
-        held_disk_(env, options.log.capacity_bytes),
+        held_disk_(env, options.log.capacity_bytes, options.owed_on_disk),
         page_store_(env, options.pages, options.log.capacity_bytes, *log_, held_disk_,
                     [this](ShardId shard) {
                       return find(shard) != nullptr ? std::optional(find(shard)->page_position())

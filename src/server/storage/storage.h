@@ -27,6 +27,8 @@ struct StorageOptions {
   // Compares each result of a short path with the general path's. It is costly, and for the simulator.
   bool checks_short_paths = false;
   bool has_tenants = false;  // Its cluster has tokens.
+  // The room that the holds of all loops on this disk will need. It may be null if there is one.
+  std::shared_ptr<std::atomic<uint64_t>> owed_on_disk{};
   // Whether the node keeps data from before a restore, outside its loops' folders. It doesn't block.
   std::function<bool()> has_replaced_data = [] { return false; };
 };

@@ -150,10 +150,10 @@ class Nodes:
         ]
 
 
-def nodes_from_up(folder, *flags, start=True):
+def nodes_from_up(folder, *flags, start=True, loops=1):
     """A cluster that `metalog up` has made, started again node by node."""
     try:
-        must("up", "--dir", folder, "--storage-loops", 1, "--engine-loops", 1, *flags)
+        must("up", "--dir", folder, "--storage-loops", loops, "--engine-loops", 1, *flags)
     finally:
         command("down", "--dir", folder)
     nodes = Nodes(folder + "/cluster.toml")

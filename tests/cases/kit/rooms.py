@@ -10,11 +10,11 @@ from kit.nodes import nodes_from_up
 
 
 class SmallDisks:
-    def __init__(self, storage, shards, mib=256):
+    def __init__(self, storage, shards, mib=256, loops=1):
         settings = ["--set", "storage.segment=2MiB", "--set", "sequencer.rebuild_after=2s"]
         shape = ["--storage", storage, "--shards", shards, "--engines", 1]
         sh(f"mount -t tmpfs none {(folder := scratch())}")
-        self.nodes = c = nodes_from_up(folder, *shape, *settings, start=False)
+        self.nodes = c = nodes_from_up(folder, *shape, *settings, start=False, loops=loops)
         for at in (f"{c.dir}/{name}" for name in c.named("storage")):
             sh(f"mv {at} {at}.old && mkdir {at} && mount -t tmpfs -o size={mib}m none {at}")
             sh(f"cp -a {at}.old/. {at}")

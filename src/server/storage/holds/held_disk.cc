@@ -58,7 +58,8 @@ Status write_range(Disk& disk, const HeldFileInfo& info, Bytes bytes, uint64_t s
 
 std::string held_file_name(uint64_t number) { return text(kPrefix, number); }
 
-HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes) : env_(env), capacity_bytes_(capacity_bytes) {
+HeldDisk::HeldDisk(Env& env, uint64_t capacity_bytes, std::shared_ptr<std::atomic<uint64_t>> owed_on_disk)
+    : env_(env), capacity_bytes_(capacity_bytes), owed_on_disk_(std::move(owed_on_disk)) {
   // Without a list, a purge would miss the unused files.
   const auto names = env.disk().list();
   if (!names) {
@@ -214,17 +215,21 @@ uint64_t HeldDisk::live_bytes() const { return sum(&HeldFileState::live_bytes); 
 void HeldDisk::revise_estimate(const HeldCost& old, const HeldCost& fresh) {
   cost_.uncopied_bytes += fresh.uncopied_bytes - old.uncopied_bytes;
   cost_.owed_bytes += fresh.owed_bytes - old.owed_bytes;
+  if (owed_on_disk_) *owed_on_disk_ += fresh.owed_bytes - old.owed_bytes;
 }
 
 // Every new hold asks this, and the sums visit every shard's file. So a clear "no" is kept for a moment.
 bool HeldDisk::is_crowded(uint64_t log_bytes) const {
   if (env_.now < roomy_until_) return false;
   const uint64_t room = freeable_bytes() + log_bytes + used_bytes();
-  const uint64_t limit_bytes = (capacity_bytes_ == 0 ? room : std::min(room, capacity_bytes_)) / 2;
-  const uint64_t held_bytes = live_bytes() + cost_.uncopied_bytes + cost_.owed_bytes;
-  if (free_bytes_ != kUnmeasured && held_bytes + kAmpleRoomBytes < limit_bytes)
+  const uint64_t held_bytes = live_bytes() + cost_.uncopied_bytes;
+  const auto exceeds_half = [&](uint64_t size_bytes) {
+    return size_bytes + all_owed_bytes() > room / 2 ||
+           (capacity_bytes_ != 0 && size_bytes + cost_.owed_bytes > capacity_bytes_ / 2);
+  };
+  if (free_bytes_ != kUnmeasured && !exceeds_half(held_bytes + kAmpleRoomBytes))
     roomy_until_ = env_.now + kRoomyLifetime;
-  return held_bytes > limit_bytes;
+  return exceeds_half(held_bytes);
 }
 
 void HeldDisk::drop_loads() {

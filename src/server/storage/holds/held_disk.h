@@ -2,6 +2,7 @@
 // longer needed.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -44,13 +45,15 @@ class HeldDisk {
   // for this long is not awaited.
   static constexpr Duration kLoadLifetime = 2s;
 
-  // Blocks. `capacity_bytes` is as in LogOptions.
-  HeldDisk(Env& env, uint64_t capacity_bytes);
+  // Blocks. `capacity_bytes` is as in LogOptions, and `owed_on_disk` as in StorageOptions.
+  HeldDisk(Env& env, uint64_t capacity_bytes, std::shared_ptr<std::atomic<uint64_t>> owed_on_disk = {});
 
   // A file isn't removed while its info is alive.
   void track(const std::shared_ptr<const HeldFileState>& file);
   // The sum of the replicas' estimates.
   const HeldCost& cost() const { return cost_; }
+  // With what the disk's other loops owe, since they all draw on the same free space.
+  uint64_t all_owed_bytes() const { return owed_on_disk_ ? owed_on_disk_->load() : cost_.owed_bytes; }
   void revise_estimate(const HeldCost& old, const HeldCost& fresh);
   // The bytes aren't checked, and stay until the next `poll`.
   Lookup read(const HeldFileInfo& file, Location location, Bytes& bytes);
@@ -119,6 +122,7 @@ class HeldDisk {
 
   Env& env_;
   const uint64_t capacity_bytes_;
+  const std::shared_ptr<std::atomic<uint64_t>> owed_on_disk_;
   std::map<uint64_t, std::weak_ptr<const HeldFileState>> files_;
   std::set<uint64_t> orphans_;
   std::set<uint64_t> removing_;
