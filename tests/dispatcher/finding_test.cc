@@ -78,6 +78,24 @@ TEST_F(Finding, AStepThatOnlyFailsAndPausesLeavesItsWorkflowIdle) {
   EXPECT_THAT(find({.idle_since_ms = began_ms + 15'000}), ElementsAre("ship/0", "ship/1"));
 }
 
+TEST_F(Finding, AWorkflowThatGetsOnBetweenPausesIsNotIdle) {
+  start_many("ship/", 4);
+  await_acknowledgements();
+  const uint64_t began_ms = history("ship/0").front().time_ms;
+  const std::vector<std::pair<const char*, Bytes>> done{
+      {"ship/0", "pause/"}, {"ship/1", "step/"}, {"ship/2", "sleep/"}, {"ship/3", "deadline/"}};
+  for (int count = 0; count < 3; ++count) {
+    cluster.run_for(10s);
+    for (const auto& [id, kind] : done) {
+      append({.tag = id, .data = "{}", .id = text(kind, count)});
+      append({.tag = id,
+              .data = R"({"until":1,"step":"step/a","failure":{"error":"down"}})",
+              .id = text(dispatcher::kSuspendPrefix, count)});
+    }
+  }
+  EXPECT_THAT(find({.idle_since_ms = began_ms + 25'000}), ElementsAre("ship/0"));
+}
+
 TEST_F(Finding, ThoseWhoseNotesWereTrimmedAreFoundBeforeDuringAndAfterADispatchersCensus) {
   start_many("ship/", 9, {.signals = 1, .traits = acme});
   await_acknowledgements();

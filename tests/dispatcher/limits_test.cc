@@ -384,13 +384,18 @@ TEST_F(Limited, ADeadDispatchersCallsWithoutAClaimHaveTheirPlacesRevoked) {
 // The call of ship/a has the only place and hangs, and ship/b waits for that.
 class HungCall : public Limited {
  protected:
-  HungCall() {
+  // Until its limit is set, ship/a waits for that.
+  explicit HungCall(Duration unset_for = 0s) {
     options.functions[0].timeout = 1min;
     fate = [&](const std::string& id) {
       return id == "ship/a" && calls[id].size() == 2 ? Fate::kHangs : Fate::kRuns;
     };
-    begin({{"ship/", "dhl", 1}});
+    begin({{"ship/", unset_for == 0s ? "dhl" : "other", 1}});
     start("ship/a", {.limit = "dhl"});
+    if (unset_for > 0s) {
+      cluster.run_for(unset_for);
+      change({{"ship/", "dhl", 1}});
+    }
     cluster.run_for(2s);
     start("ship/b", {.limit = "dhl"});
     cluster.run_for(2s);
@@ -429,6 +434,17 @@ TEST_F(HungCall, IsFoundBesideADroppedCallUnderAnotherLimit) {
   append({.tag = "ship/a", .data = R"({"limit":"acme"})", .id = "workflow/suspend/1"});
   append({.tag = "ship/a", .data = R"({"step":"step/other","run":"2"})", .id = "call/o/1"});
   cluster.run_for(1s);
+  expect_place_to_outlast_a_crash();
+}
+
+struct HungCallAfterALongWait : HungCall {
+  HungCallAfterALongWait() : HungCall(2min) {}
+};
+
+TEST_F(HungCallAfterALongWait, IsFoundThoughOneStepPausesAndAnotherAwaitsItsLimit) {
+  claim_limited_step("ship/a");
+  cluster.run_for(1s);
+  append({.tag = "ship/a", .data = R"({"limit":"acme","failure":{}})", .id = "workflow/suspend/1"});
   expect_place_to_outlast_a_crash();
 }
 

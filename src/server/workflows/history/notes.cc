@@ -212,8 +212,9 @@ std::optional<Table::Handle> apply_note(Table& table, Bytes note_tag, const clie
       LimitName::of(suspension.limit, table.hasher()).whole != table.limit_wait(*handle)->name.whole;
   const bool may_be_same_wait = is_suspension && !leaves_limit &&
                                 (workflow.phase != Phase::kWaiting || workflow.due_ms >= note.time_ms);
-  // After its pause, a step that has failed waits for its limit again.
-  const bool may_only_fail = suspension.has_failure || (!suspension.limit.empty() && !leaves_limit);
+  // After its pause, a step that has failed waits for its limit again. A workflow that goes on to another
+  // limit is no departure, so only this time leads a search for orphans to it.
+  const bool may_only_fail = suspension.limit.empty() ? suspension.has_failure : !leaves_limit;
   if (shows_activity(note.id) && !may_be_same_wait && !may_only_fail) workflow.active_s = note.time_ms / 1000;
   // Whoever ends a workflow without its history can't know its parent.
   if (note.id == wire::kResultId && note.data == kLostResult) {

@@ -20,6 +20,11 @@ constexpr size_t kMostStepBytes = 2 * kMiB;
 // A child's start is one too.
 bool is_step(Bytes id) { return id.starts_with(kStepPrefix) || id.starts_with("start/"); }
 
+// A workflow has such a record only once, so it is getting on.
+bool shows_progress(Bytes id) {
+  return is_step(id) || id.starts_with("sleep/") || id.starts_with("deadline/");
+}
+
 void add_to(std::set<std::string>& list, Bytes item) {
   if (list.size() < Summary::kMostListed) list.emplace(item);
 }
@@ -155,7 +160,8 @@ void Summarizer::take_activity(const client::Record& record) {
     limited_step_ = suspension.limit.empty() ? std::nullopt : std::optional(step);
     return;
   }
-  if (summary_.active_ms == 0 && is_own && (wire::is_note(record.id) || begins_round(record)))
+  if (summary_.active_ms == 0 && is_own &&
+      (wire::is_note(record.id) || begins_round(record) || shows_progress(without_round(record.id))))
     summary_.active_ms = record.time_ms;
   knows_activity_ = summary_.active_ms != 0;
 }
