@@ -8,7 +8,7 @@ start. --sdk=py,aio,ts.
 import signal
 import time
 
-from kit.case import CONTROL, finish, given, send_signal, until
+from kit.case import CONTROL, finish, given, option, send_signal, until
 from kit.workflows import World, sdks
 from metalog import workflow
 
@@ -23,6 +23,7 @@ async function ship(context) {
   await context.step("label", (key) => bank(`label ${now()}`, key, "carrier"), { limit: "carrier" });
 }
 """
+MOST = option("--most", 30)
 findings = []
 for sdk in sdks("py", "ts"):
     with World() as w:
@@ -39,6 +40,6 @@ for sdk in sdks("py", "ts"):
         times = sorted(float(it.split()[1]) for it in w.bank.effects("carrier"))[25:]  # Past the warming up.
         most = max(sum(first <= it < first + 1 for it in times) for first in times)
         findings.append(
-            (sdk, most <= 30, f"{most} steps called the carrier in one second, under a limit of 10")
+            (sdk, most <= MOST, f"{most} steps called the carrier in one second, under a limit of 10")
         )
 finish(findings)
