@@ -847,3 +847,16 @@ A model that wrote none of these changes read them.
 | `FolderKeepsTheContract`, the simulated standby, `test_standby.py` | They have further checks. | Stricter. |
 | `test_trouble.py` | A trim with one witness left is told that it can't be confirmed. | The rule has changed. The trim must still show. |
 | The recorder | It passes `--take-over` and `--same-names`, and accepts that `--upto` refuses to choose between two histories. | The last was looser, since that point then went unjudged. It now restores the point that the refusal names for the real history. |
+
+## With a copy's signals, the log's clock and a refused restore
+A model that wrote none of these changes read them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `Copies.KeepSignalsClosedThatWereClosedAfterTheCut` | Its closing now says `from_outside`. Its old history is a new test's, which expects an open copy. | The rule has changed, and four tests pin it exactly. But two histories are no longer kept closed, and no test has them: an operator closed the signals with 0.6.0 before the workflow's own closing, or did so after it, which writes no second record. Their copies take signals until they get to that closing (read, not run). |
+| `test_closed_signals.py` | The closing's record must also say `from_outside`. | As strict. It still compares the whole record. |
+| `test_every_route.py` | The four routes that change a schedule may also append to `$workflows/clock`. | Looser by just the tag that they now need. A refused call must still write nothing. No row lists by idle time, so nothing here checks what that appends for a token that may only read. |
+| The recorder | After a refused `--upto`, it restores the point of the real history. | Stricter than passing over the refusal. A refusal that names no such point still goes unjudged. |
+
+Four runs of the recorder with restores and a continuous backup had no breach. The three that were traced never met that refusal, since the recorder restores the later point first, and two of them restored no point of the continuous backup at all.
+A fifth run took the earlier point first, to force the refusal. The recorder found the point in its text, and restored it. That run then reported breaches. The point lay in the history that the first restore had begun, which the judge takes for the original one, so they are probably false (reasoned). So the branch works, but no run has yet judged a point through it.
