@@ -131,7 +131,7 @@ Status save_table_copy(Disk& disk, ClusterId cluster, const Segment& segment, co
   const std::string content =
       encoded(TableCopy{segment.salt, segment.end, std::string(table.encode(segment).view()), hints});
   const std::string list = encoded(KeyList{segment.salt, segment.end, key_list});
-  const Status status =
+  Status status =
       overwrite(disk, name, wrap(Magic::kTable, cluster, content) + wrap(Magic::kTable, cluster, list));
   if (status) return status;
   Status removed = remove_if_present(disk, name);  // A bad sector in it would fail the next write too.
