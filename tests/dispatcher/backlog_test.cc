@@ -100,6 +100,23 @@ TEST_F(Backlog, ChangesItsFunctionOverManyTurns) {
   expect_all_to_end();
 }
 
+TEST_F(Backlog, IsCalledWhileChangesKeepComing) {
+  fate = [](const std::string& /*id*/) { return Fate::kRuns; };
+  ASSERT_TRUE(await_ends(10, 60s));
+  const auto change_until_enough_end = [&] {
+    // A quarter of the workflows get another function each time.
+    if (options.functions.size() == 1) {
+      options.functions.push_back({.prefix = "ship/1", .concurrency = 2, .timeout = 2s});
+    } else {
+      options.functions.pop_back();
+    }
+    dispatchers[0].take_functions();
+    return ended.size() >= 30;
+  };
+  EXPECT_TRUE(cluster.world().run_until(change_until_enough_end, 1s));
+  expect_all_to_end();
+}
+
 // One part of a dispatcher, by itself.
 class Part : public Undispatched {
  protected:

@@ -73,7 +73,7 @@ void Calls::set_functions(const std::vector<Function>& functions) {
   set_seats(seats_);
   for (auto& [name, route] : routes_)
     has_other_routes |= std::exchange(route.is_in_force, names.contains(name)) != names.contains(name);
-  if (has_other_routes) route_again();
+  needs_routing_ |= has_other_routes;
   drop_unused_routes();
 }
 
@@ -81,7 +81,7 @@ void Calls::drop_unused_routes() {
   context_.longest_timeout = {};
   for (auto each = routes_.begin(); each != routes_.end();) {
     Route& route = each->second;
-    if (route.is_in_force || route.line.busy() > 0 || route.line.is_sweeping()) {
+    if (route.is_in_force || route.line.busy() > 0 || route.line.backlog() > 0) {
       context_.longest_timeout = std::max(context_.longest_timeout, route.function->timeout);
       ++each;
     } else {
@@ -100,11 +100,12 @@ void Calls::set_limits(const std::vector<Limit>& limits) {
       for (const auto& loan : open.loans) limits_.follow(*loan);
     }
   }
-  route_again();
+  needs_routing_ = true;
 }
 
 // Queued workflows may have another function now, and those that had none may have one.
 void Calls::route_again() {
+  needs_routing_ = false;
   checks_routes_ = true;
   for (auto& [name, route] : routes_) route.line.request_sweep();
   for (const auto& partition : partitions_) {
@@ -114,6 +115,8 @@ void Calls::route_again() {
 
 // The sweeps come first, since they leave workflows idle.
 bool Calls::go_through_backlog() {
+  // Changes that keep coming would else allow no call, and no review would get to its end.
+  if (needs_routing_ && !checks_routes_ && reviews_.empty()) route_again();
   size_t budget = context_.options.workflows_in_a_turn;
   for (auto& each : routes_) {
     Route& route = each.second;
@@ -142,7 +145,7 @@ bool Calls::go_through_backlog() {
     partition.table().restore_timer(*handle);
     partition.on_change(*handle);
   }
-  return !reviews_.empty();
+  return is_reviewing();
 }
 
 void Calls::set_seats(size_t seats) {
@@ -434,9 +437,12 @@ void Calls::await_orphan(ShardId shard, const std::string& id) {
 void Calls::start(Route& route, const CallLine::Queued& queued) {
   Table& table = partitions_[queued.shard]->table();
   Workflow& workflow = table.at(queued.handle);
-  if (workflow.activity != Activity::kQueued || workflow.queue != queued.queue ||
-      route_for(table, queued.handle) != &route)
+  if (workflow.activity != Activity::kQueued || workflow.queue != queued.queue) return;
+  if (route_for(table, queued.handle) != &route) {
+    // The coming sweep won't meet it.
+    if (needs_routing_) table.set_activity(queued.handle, Activity::kIdle);
     return;
+  }
   CHECK(workflow.phase < Phase::kLost);
   const Limits::Waiter waiter{queued.shard, queued.handle};
   const Orphans& orphans = limits_.orphans();

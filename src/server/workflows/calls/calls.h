@@ -35,7 +35,7 @@ class Calls {
   void forget(ShardId shard);
   // The coming turns look at each of the partition's idle workflows, as if it had changed.
   void review(ShardId shard) { reviews_[shard] = 0; }
-  bool is_reviewing() const { return !reviews_.empty(); }
+  bool is_reviewing() const { return needs_routing_ || !reviews_.empty(); }
   // The dispatchers have changed, and one may have left calls open.
   void look_for_orphans() { limits_.read_lost_places(); }
   Limits& limits() { return limits_; }
@@ -176,6 +176,7 @@ class Calls {
   std::set<std::string> late_;                // Their last calls have lost their turns under a rate.
   std::map<ShardId, Table::Handle> reviews_;  // Where each goes on.
   bool checks_routes_ = false;                // In the sweeps that are under way.
+  bool needs_routing_ = false;                // Once those and the reviews are over.
   size_t seats_ = 1;
   bool may_call_ = false;
   uint64_t first_due_ms_ = Workflow::kNoTime;  // No timer is earlier.
