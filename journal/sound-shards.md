@@ -61,10 +61,24 @@ A file that is missing, lost, or fails a write is replaced by a rename. That nee
 ## The random runs and the model
 With the confirmation's rule taken out, seeds 33 and 102 of the first 103 read a record after its trim. With a panel of nine nodes again, seeds 47 and 717 of the first 720 freeze a sound shard. Both are simulated, at bf0b2984.
 
-Four of the 4,000 seeds from 83000000 then failed, since [other entries crowded the cuts out](bugs/ordering/other-entries-crowd-cuts-out-on-slow-disks.md). With that fixed they pass, and so do the 3,000 from 91000000. The cost of the larger writes hasn't been timed.
+Four of the 4,000 seeds from 83000000 then failed, since [other entries crowded the cuts out](bugs/ordering/other-entries-crowd-cuts-out-on-slow-disks.md). With that fixed they pass, and so do the 3,000 from 91000000.
 
 `witnesses.pml` has the confirmations, and a witness that falls back to an older record. It fails without either rule, and holds with them in CI's searches and in one of 14.1M states. The choice of sets and the timers aren't modelled, since safety doesn't depend on them.
 
 ## Large cuts
 - **On disks that stay full,** a cut of all 4,096 shards was witnessed, since an earlier change of primaries had grown the files to 64 KiB or more. With the files cut down to 24 KiB it wasn't. The leader retracted it after a second, and the next leader took the trim first (simulated, one seed each). That story took 15 to 25 s, and wasn't kept.
 - **A witness still keeps only about 7 kB of committed entries,** which with thousands of busy shards is less than one cut. If all sequencers lose two such cuts, the cluster stops and says why, and nothing is wrong (reasoned). Keeping 200 such cuts, as it does small ones, would mean megabytes in each write. That needs a file that is appended to, and so a new format.
+
+## What it costs
+0e24cbe9 ran by turns with 1068a606, four times each, on 32 virtual cores that had no other work (measured). It has all of the release's fixes so far, [the samples of holds](what-a-hold-owes.md) among them, and none was timed alone. The commands are those of `docs/performance.md`, but the held run had 6 s of warm-up and 6 s of load. No call failed, and no answer was wrong.
+
+| | 1068a606 | 0e24cbe9 |
+| --- | --- | --- |
+| idle: the appends' median, in ms | 1.72; 1.92; 1.93; 1.97 | 2.10; 2.00; 1.97; 1.98 |
+| the peak, in thousands of steps/s | 997; 958; 868; 894 | 986; 974; 909; 915 |
+| its busiest loop | 72 to 76% | 70 to 73% |
+| held, in thousands of steps/s | 249; 299; 242; 251 | 248; 287; 247; 262 |
+| its server CPU for a step, in µs | 34.5; 31.5; 33.2; 32.0 | 36.4; 32.1; 33.0; 36.5 |
+| its appends' p99, in ms | 373; 226; 264; 357 | 570; 172; 377; 415 |
+
+The rates are level. An idle append was slower in each pair, by 3% between the medians, probably since a witness now writes its record twice. A held step's CPU and p99 were higher in three pairs of four, which these short runs can't tell from noise. The disk's rate wasn't recorded.
