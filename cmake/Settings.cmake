@@ -50,6 +50,9 @@ else()
   set(METALOG_NETWORK_PROPERTIES ${METALOG_TAKE_TURNS})
 endif()
 
+# This only ends a test that hangs. One that gets only spare time may first wait for all the other suites.
+set(METALOG_SIMULATED_TIMEOUT 3600)
+
 # Builds the calling folder's sources as the GoogleTest program NAME_test. Further arguments are what it links,
 # and then USES_SOCKETS if it does. LONG is a filter for the tests that should start first, lest they end last.
 # Tests without sockets get the label `simulated`. They must read no real clock, since CI gives them only spare time.
@@ -64,12 +67,12 @@ function(metalog_test name)
   metalog_use_precompiled(${name}_test gmock)
   if(test_USES_SOCKETS)
     set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR "${METALOG_NETWORK_LAUNCHER}")
-    set(properties ${METALOG_NETWORK_PROPERTIES})
+    set(properties TIMEOUT 1800 ${METALOG_NETWORK_PROPERTIES})
   else()
-    set(properties LABELS simulated)
+    set(properties TIMEOUT ${METALOG_SIMULATED_TIMEOUT} LABELS simulated)
   endif()
   set(discovery NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-    PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties})
+    PROPERTIES LABELS ${name} ${properties})
   gtest_discover_tests(${name}_test TEST_FILTER "*-${test_LONG}" ${discovery})
   if(test_LONG)
     gtest_discover_tests(${name}_test TEST_FILTER ${test_LONG} ${discovery} COST 300)

@@ -860,3 +860,6 @@ A model that wrote none of these changes read them.
 
 Four runs of the recorder with restores and a continuous backup had no breach. The three that were traced never met that refusal, since the recorder restores the later point first, and two of them restored no point of the continuous backup at all.
 A fifth run took the earlier point first, to force the refusal. The recorder found the point in its text, and restored it. That run then reported breaches. The point lay in the history that the first restore had begun, which the judge takes for the original one, so they are probably false (reasoned). So the branch works, but no run has yet judged a point through it.
+
+## The watchdog of simulated tests
+CI runs the sanitized simulated tests at idle priority, beside the other suites. On a busy machine five of them were ended after 1,800 s, since they had had next to no processor. On a quiet one they all passed, and the longest took 1,087 s. So `ctest` now waits for 3,600 s. They read no real clock, and their seeds, faults and simulated limits are unchanged. Nobody else has checked this change.

@@ -14,4 +14,4 @@ add_test(NAME sim_seeds_beyond_f COMMAND metalog-sim --jobs 2 --count ${seeds} -
 add_test(NAME sim_seeds_replay COMMAND metalog-sim --jobs 2 --count ${few_seeds} --first 100000 --twice)
 add_test(NAME sim_seeds_garbled COMMAND metalog-sim --jobs 2 --count ${seeds} --mode garbled)
 set_tests_properties(sim_seeds_within_f sim_seeds_beyond_f sim_seeds_garbled sim_seeds_replay
-                     PROPERTIES LABELS "sim_seeds;simulated" PROCESSORS 2 TIMEOUT 1800 COST 600)
+                     PROPERTIES LABELS "sim_seeds;simulated" PROCESSORS 2 TIMEOUT ${METALOG_SIMULATED_TIMEOUT} COST 600)
