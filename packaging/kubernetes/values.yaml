@@ -17,7 +17,7 @@ engineLoops: 1
 zones: []
 #  - { name: eu-west-1a, storageClass: fast-1a }
 storageClass: ""  # Without zones. Empty: the default class.
-volumeSize: 100Gi
+volumeSize: 100Gi  # To raise it later, follow the guide.
 
 # Further tables of cluster.toml, such as retention, storage and backup.
 settings: {}

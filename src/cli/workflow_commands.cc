@@ -193,10 +193,11 @@ bool names_one(const Arguments& arguments) {
 
 Status cancel(const Arguments& arguments, Connection& connection) {
   if (!names_one(arguments)) {
-    return act_on_all(arguments, connection,
-                      text("/v1/workflows/cancel-all?force=", std::boolalpha, arguments.force,
-                           "&stop_steps=", arguments.stop_steps, parameter("reason", arguments.reason)),
-                      "cancelled");
+    return act_on_all(
+        arguments, connection,
+        text("/v1/workflows/cancel-all?force=", std::boolalpha, arguments.force,
+             arguments.stop_steps ? "&stop_steps=true" : "", parameter("reason", arguments.reason)),
+        "cancelled");
   }
   const Cancel how = arguments.force        ? Cancel::kForce
                      : arguments.stop_steps ? Cancel::kStopSteps

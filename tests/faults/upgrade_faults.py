@@ -24,18 +24,31 @@ class Upgrade(random_faults.Rounds):
         super().__init__(cluster, arguments)
         self._old: Path = arguments.binary
         self._new: Path = arguments.next
+        self._keeps_version: bool = arguments.same_version
         # Only their histories have every record, which the check of a restore needs.
         self._has_only_recorders = not arguments.workflows
         cluster.run_commands_with(self._new)
 
     def run(self, meanwhile: Callable[[], None]) -> None:
         cluster = self._cluster
-        version = cluster.leaders_status()["cluster_version"]
         for binary in self._new, self._old, self._new:
             self._roll(binary, meanwhile)
-        self._await("an upgrade that is ready", lambda: (cluster.status()["upgrade"] or {}).get("ready"))
+        if not self._keeps_version:
+            self._await("an upgrade that is ready", lambda: (cluster.status()["upgrade"] or {}).get("ready"))
+        elif pending := cluster.status()["upgrade"]:
+            raise Failed(f"the newer program has a new cluster version: {pending}")
         if self._has_only_recorders:
             self._restore_with_the_old_release()
+        if not self._keeps_version:
+            self._finalize(meanwhile)
+        for node in cluster.nodes:
+            node.kill()
+            node.start()
+        cluster.wait_until_healthy()
+
+    def _finalize(self, meanwhile: Callable[[], None]) -> None:
+        cluster = self._cluster
+        version = cluster.leaders_status()["cluster_version"]
         labels = {path: path.read_bytes() for node in cluster.nodes for path in node.data.glob("*/owner")}
         self._await("the end of the upgrade", lambda: cluster.client.run("upgrade", "finalize"))
         self._await("a new version", lambda: cluster.leaders_status()["cluster_version"] > version)
@@ -43,10 +56,6 @@ class Upgrade(random_faults.Rounds):
         self.run_one(meanwhile)
         for node in self._hosts()[0]:
             self._require_refusal(node)
-        for node in cluster.nodes:
-            node.kill()
-            node.start()
-        cluster.wait_until_healthy()
 
     def _hosts(self) -> list[list[Node]]:
         rows = itertools.zip_longest(*map(self._cluster.of_role, ROLES))
@@ -107,6 +116,9 @@ def main() -> int:
         "--next", type=lambda path: Path(path).resolve(), required=True, help="the newer program"
     )
     parser.add_argument("--workflows", action="store_true", help="run workflows in place of backups")
+    parser.add_argument(
+        "--same-version", action="store_true", help="it has the same cluster version, so nothing is finalized"
+    )
     parser.set_defaults(restores=1, only=["kill", "power_loss"])
     arguments = parser.parse_args()
     load = workflow_faults.run_faults if arguments.workflows else random_faults.run_faults

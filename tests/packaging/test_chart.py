@@ -75,6 +75,24 @@ class Chart(unittest.TestCase):
         for values in ({"id": ""}, {"replicas": 2}, {"zones": ZONES[:2]}, {"f": 2}, {"sequencers": 5}):
             self.assertNotEqual(self.helm("template", "log", **values).returncode, 0, values)
 
+    def test_unknown_keys_and_too_long_a_name_are_refused(self) -> None:
+        zones = [zone | {"size": "1Ti"} for zone in ZONES]
+        for values, key in (({"volumesize": "1Ti"}, "volumesize"), ({"zones": zones}, "size")):
+            self.assertRegex(self.helm("template", "log", **values).stderr, rf"\b{key}\b.* not allowed")
+        self.assertEqual(self.helm("template", "a" * 52).returncode, 0)
+        self.assertIn("52 letters", self.helm("template", "a" * 53).stderr)
+
+    def test_a_changed_setting_leaves_the_old_pods_their_file(self) -> None:
+        names = set()
+        for settings in ({}, {"retention": {"size": "50Gi"}}):
+            by_kind = {one["kind"]: one for one in self.render(settings=settings)}
+            secret = by_kind["Secret"]["metadata"]
+            volume = by_kind["StatefulSet"]["spec"]["template"]["spec"]["volumes"][0]
+            self.assertEqual(volume["secret"]["secretName"], secret["name"])
+            self.assertEqual(secret["annotations"], {"helm.sh/resource-policy": "keep"})
+            names.add(secret["name"])
+        self.assertEqual(len(names), 2)
+
     def test_maintenance_runs_no_node(self) -> None:
         (pods,) = (one for one in self.render(maintenance=True) if one["kind"] == "StatefulSet")
         self.assertNotIn("metalog host", str(pods))

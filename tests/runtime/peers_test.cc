@@ -217,6 +217,13 @@ TEST(LocalTransport, UnixIsUsedIfTheNodeOffersItAndTcpIfNot) {
   EXPECT_EQ(family_to(TestNode({.name = "a"})), AF_INET);
 }
 
+TEST(LocalTransport, TheLongestHostNamesHaveSocketsOfTheirOwn) {
+  const std::string host(253, 'a');
+  const Result<Fd> first = listen_on_path(unix_twin_of({host, 1}), 0s);
+  const Result<Fd> second = listen_on_path(unix_twin_of({host, 2}), 0s);
+  EXPECT_TRUE(first.ok() && second.ok());
+}
+
 TEST(Frames, AMalformedOneFromAPeerClosesItsConnection) {
   TestNode node({.name = "a"});
   RawClient peer(node.member());

@@ -8,6 +8,11 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{ .Release.Name }}-peers.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}
 {{- end }}
 
+{{/* Each version of the file has a Secret of its own, so a pod keeps its file until the update gets to it. */}}
+{{- define "metalog.configName" -}}
+{{ .Release.Name }}-config-{{ include "metalog.config" . | sha256sum | trunc 16 }}
+{{- end }}
+
 {{/* Helm reads every number as a fraction, and the file takes only whole ones. */}}
 {{- define "metalog.keys" -}}
 {{- range $key, $value := . }}
@@ -24,6 +29,9 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- define "metalog.config" -}}
 {{- if or (gt (int .Values.sequencers) (int .Values.replicas)) (ge (mul 2 .Values.f) (int .Values.replicas)) }}
 {{- fail "replicas must be at least the number of sequencers, and at least 2f+1" }}
+{{- end }}
+{{- if gt (len .Release.Name) 52 }}
+{{- fail "the release's name may have 52 letters at most, since Kubernetes makes a longer label of it" }}
 {{- end }}
 {{- $service := printf "%s.%s" .Release.Name .Release.Namespace }}
 {{- $names := list .Release.Name $service (printf "%s.svc" $service) (printf "%s.svc.%s" $service .Values.clusterDomain) -}}

@@ -2,8 +2,12 @@
 apiVersion: v1
 kind: Secret
 metadata:
-  name: {{ .Release.Name }}-config
+  name: {{ include "metalog.configName" . }}
   labels: {{- include "metalog.labels" . | nindent 4 }}
+  annotations:
+    # The pods that haven't been updated still need theirs.
+    helm.sh/resource-policy: keep
+immutable: true
 stringData:
   cluster.toml: |
     {{- include "metalog.config" . | nindent 4 }}

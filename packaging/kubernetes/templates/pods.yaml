@@ -14,8 +14,6 @@ spec:
   template:
     metadata:
       labels: {{- include "metalog.labels" . | nindent 8 }}
-      annotations:
-        checksum/config: {{ include "metalog.config" . | sha256sum | quote }}
     spec:
       terminationGracePeriodSeconds: {{ .Values.maintenance | ternary 1 (int .Values.stopPatienceSeconds) }}
       serviceAccountName: {{ .Values.serviceAccountName | quote }}
@@ -75,7 +73,7 @@ spec:
             - { name: config, mountPath: /etc/metalog, readOnly: true }
             - { name: secret, mountPath: /run/secrets/metalog, readOnly: true }
       volumes:
-        - { name: config, secret: { secretName: {{ .Release.Name }}-config, defaultMode: 288 } }
+        - { name: config, secret: { secretName: {{ include "metalog.configName" . }}, defaultMode: 288 } }
         - { name: secret, secret: { secretName: {{ .Values.secretName | quote }}, defaultMode: 288 } }
   volumeClaimTemplates:
     - metadata: { name: data }

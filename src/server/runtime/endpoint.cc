@@ -10,6 +10,7 @@
 #include <charconv>
 #include <optional>
 
+#include "common/base/hash.h"
 #include "common/base/text.h"
 
 namespace metalog {
@@ -68,7 +69,12 @@ bool is_wildcard(const std::string& host) {
   return address && address->is_unspecified();
 }
 
-std::string unix_twin_of(const Endpoint& endpoint) { return text('\0', "metalog-", endpoint.text()); }
+std::string unix_twin_of(const Endpoint& endpoint) {
+  std::string name = text('\0', "metalog-", endpoint.text());
+  if (SocketAddress::of_path(name)) return name;
+  const Hash128 hash = secure_hash128(endpoint.text(), 0);
+  return text('\0', "metalog-", hash.high, '-', hash.low);
+}
 
 std::optional<SocketAddress> SocketAddress::of_path(const std::string& path) {
   sockaddr_un name{.sun_family = AF_UNIX};
