@@ -49,8 +49,9 @@ workflows move order/ --from 1 --to 2 --dry-run
 workflows cancel --label customer=acme
 workflows cancel --prefix order/ --dry-run
 workflows cancel order/2 --force --reason why
+append order/3 '{{"value": 1}}' --id step/pay
 append order/3 '{{"error": {{"type": "E", "message": "m"}}}}' --id result --end-workflow
-workflows restart order/3 --new-id order/4 --force
+workflows restart order/3 --from-step pay --new-id order/4 --force
 functions share order/ 2 0
 functions remove order/ --version 2 --force
 jobs put mail 1 --id j
