@@ -862,4 +862,15 @@ Four runs of the recorder with restores and a continuous backup had no breach. T
 A fifth run took the earlier point first, to force the refusal. The recorder found the point in its text, and restored it. That run then reported breaches. The point lay in the history that the first restore had begun, which the judge takes for the original one, so they are probably false (reasoned). So the branch works, but no run has yet judged a point through it.
 
 ## The watchdog of simulated tests
-CI runs the sanitized simulated tests at idle priority, beside the other suites. On a busy machine five of them were ended after 1,800 s, since they had had next to no processor. On a quiet one they all passed, and the longest took 1,087 s. So `ctest` now waits for 3,600 s. They read no real clock, and their seeds, faults and simulated limits are unchanged. Nobody else has checked this change.
+CI runs the sanitized simulated tests at idle priority, beside the other suites. On a busy machine five of them were ended after 1,800 s, since they had had next to no processor. On a quiet one they all passed, and the longest took 1,087 s. So `ctest` now waits for 3,600 s. They read no real clock, and their seeds, faults and simulated limits are unchanged. A model that didn't write the change has read it, and found nothing else in it.
+
+## With commands that wait for their witnesses
+A model that wrote none of these changes read them, and ran nothing.
+
+| test | verdict |
+| --- | --- |
+| The simulator's audit | Weaker. It lets a trim stay unconfirmed while witnesses are lacking. That is the new rule, and an earlier reader called it as strict as that rule allows. |
+| The recorder's restores | Weaker. It accepted a refused `--upto` without checking that a history had been abandoned, and counted P17 as met if the refusal named no point. |
+| `docs/promises.md` | A command's outcome may now be unknown, and one that wasn't confirmed may vanish. Before, such a command was confirmed, and could vanish all the same. |
+
+`upgrade_faults.py` waited for a new cluster version, so it failed for a release that brings none. With `--same-version` it leaves out the finalizing, and fails if an upgrade is pending. Without that flag, as in CI, it checks what it did. From 0.6.0 it then passed once with workflows and once without.
