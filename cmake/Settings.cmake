@@ -111,7 +111,7 @@ function(metalog_python_test name)
         COMMAND ${launcher} /usr/bin/python3 -m run_part ${module} ${part} ${parts})
       set_tests_properties(${title} PROPERTIES LABELS ${name} TIMEOUT 1800 ${properties}
         COST ${parts}00  # Costly tests start first.
-        ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;PYTHONPATH=${paths}" ${test_PROPERTIES})
+        ENVIRONMENT "METALOG_BINARY=$<TARGET_FILE:metalog>;METALOG_LOOP_MEMORY=1GiB;PYTHONPATH=${paths}" ${test_PROPERTIES})
     endforeach()
   endforeach()
 endfunction()

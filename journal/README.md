@@ -38,6 +38,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [one-index-in-memory](one-index-in-memory.md): One structure in memory for pending and ordered records.
 - [bits-for-request-ids](bits-for-request-ids.md): Why a new request ID of an old tag seldom costs a read.
 - [depth-of-reads](depth-of-reads.md): How many reads the log has in flight while it writes.
+- [memory-from-the-machine](memory-from-the-machine.md): Sizing the caches from the machine, and borrowing what it can spare.
 - [deep-index](deep-index.md): Mending bad pages from parity, and bounded memory for trimmed tags.
 - [deep-job](deep-job.md): Measuring the main job on a log far larger than memory, and the figures of 0.5.0.
 - [tag-pages](tag-pages.md): A cache on disk that keeps each live tag's records together, and what its design missed.

@@ -29,6 +29,7 @@ aliases: []  # Further names for the certificates, such as a load balancer's.
 
 envFrom: []  # For the backup's keys, as in [{ secretRef: { name: s3-keys } }].
 serviceAccountName: ""
+# A memory limit sizes storage's caches. Without one, each storage loop takes 1 GiB.
 resources:
   requests: { cpu: 2, memory: 2Gi }
 nodeSelector: {}

@@ -89,6 +89,13 @@ ClusterOptions draw_cluster(Random& random) {
   options.snapshot_every_entries = any_scale(random, 8, 2000);
   options.log.segment_bytes = one_of<size_t>(random, {32, 64, 256}) * kKiB;
   options.log.recent_bytes = one_of<size_t>(random, {16, 64, 1024}) * kKiB;
+  if (options.seed % 7 < 2) {
+    // Each boot copies it, and so draws the same amounts.
+    options.log.spare_bytes = [spare = Random(options.seed), size_bytes = size_t{0}]() mutable {
+      if (spare.chance(0.01)) size_bytes = spare.below(3) * 128 * kKiB;
+      return size_bytes;
+    };
+  }
   options.log.cache_bytes = one_of<size_t>(random, {64, 4096}) * kKiB;
   options.log.prepared_segments = 1 + random.below(2);
   options.log.scrub_bytes_per_second = one_of<size_t>(random, {64, 1024}) * kKiB;

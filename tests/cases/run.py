@@ -25,6 +25,7 @@ def listed(name):
 def run(name, flags):
     env = {k: v for k, v in os.environ.items() if not k.startswith("METALOG_") or k in KEPT_SETTINGS}
     env |= {"PYTHONPATH": f"{HERE}:{ROOT}/clients/python/src", "PYTHONDONTWRITEBYTECODE": "1"}
+    env["METALOG_LOOP_MEMORY"] = "1GiB"  # So that a case finds the same caches on every machine.
     env["PATH"] += f":{ROOT}/.tools/python/bin:{ROOT}/.tools/nginx/usr/sbin"
     case = [sys.executable, "-m", "kit", str(SCRIPTS[name]), *flags]
     # The shell stays as the namespace's first process, which collects the nodes that `metalog up` leaves.

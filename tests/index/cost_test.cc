@@ -29,6 +29,22 @@ TEST(IndexCost, ALiveTagNeverWaitsForTheDisk) {
   EXPECT_LE(rig.waits, 1);  // Both filters of a file may be wrong at once.
 }
 
+TEST(IndexCost, MorePostingsStayInMemoryOnlyWhileThatIsAskedFor) {
+  IndexRig rig(kOptions);
+  rig.index->keep_more(SIZE_MAX);
+  rig.fill(100'000, shipment);
+  EXPECT_LE(rig.metric("index_tables"), 7);
+  const uint64_t old = rig.tail - 40'000;
+  EXPECT_THAT(rig.find(tag_number(shipment(old)), kLatest), testing::SizeIs(1));
+  EXPECT_EQ(rig.waits, 0);
+  rig.index->keep_more(0);
+  rig.fill(1, shipment);
+  rig.checkpoint();
+  EXPECT_LE(rig.metric("index_tables"), 3);
+  EXPECT_THAT(rig.find(tag_number(shipment(old)), kLatest), testing::SizeIs(1));
+  EXPECT_GT(rig.waits, 0);
+}
+
 TEST(IndexCost, AStalledShardKeepsNoOtherPostingsInMemory) {
   IndexRig rig({.table_postings = 256});
   for (uint64_t i = 0; i < 1000; ++i)

@@ -58,6 +58,48 @@ TEST(LogReads, ABootLoadsTheRecentBatchesAgainUntilNewOnesNeedTheMemory) {
   EXPECT_TRUE(rig.holds_all());
 }
 
+class BorrowingLog : public testing::Test {
+ protected:
+  bool is_recent(size_t index) { return rig_.log->in_memory(rig_.written[index].location()); }
+  void take_back() {
+    spare_bytes_ = 0;
+    rig_.fill(1, 1000);
+  }
+
+  size_t spare_bytes_ = 2 * kMiB;
+  Rig rig_{1, {.segment_bytes = 32 * kKiB, .recent_bytes = 64 * kKiB, .spare_bytes = [this] {
+                 return spare_bytes_;
+               }}};
+};
+
+TEST_F(BorrowingLog, KeepsMoreOnlyWhileThereIsMemoryToSpare) {
+  rig_.fill(1000, 1000);
+  EXPECT_TRUE(is_recent(0));
+  EXPECT_GT(rig_.log->borrowed_bytes(), 900'000);
+  take_back();
+  EXPECT_FALSE(is_recent(850));
+  EXPECT_TRUE(is_recent(950));
+  EXPECT_TRUE(rig_.holds_all());
+}
+
+TEST_F(BorrowingLog, GivesBackWhatABootHasLoaded) {
+  rig_.fill(1000, 1000);
+  rig_.restart();
+  rig_.world.run_for(1s);
+  EXPECT_TRUE(is_recent(0));
+  take_back();
+  EXPECT_LE(rig_.metric("log_warm_bytes"), 64 * kKiB);
+  EXPECT_TRUE(rig_.holds_all());
+}
+
+TEST_F(BorrowingLog, BorrowsNothingForWhatIsTrimmed) {
+  rig_.fill(1000, 1000);
+  rig_.release(0, rig_.written[990].first);
+  rig_.world.run_for(1s);
+  EXPECT_LT(rig_.log->borrowed_bytes(), 40 * kKiB);
+  EXPECT_TRUE(rig_.holds_all());
+}
+
 TEST(LogReads, AScanReadsAhead) {
   Rig rig(1, {});
   rig.fill(5000, 500);

@@ -93,6 +93,10 @@ class Chart(unittest.TestCase):
             names.add(secret["name"])
         self.assertEqual(len(names), 2)
 
+    def test_storage_borrows_memory_only_within_a_limit(self) -> None:
+        self.assertIn("METALOG_LOOP_MEMORY", str(self.render()))
+        self.assertNotIn("METALOG_LOOP_MEMORY", str(self.render(resources={"limits": {"memory": "8Gi"}})))
+
     def test_maintenance_runs_no_node(self) -> None:
         (pods,) = (one for one in self.render(maintenance=True) if one["kind"] == "StatefulSet")
         self.assertNotIn("metalog host", str(pods))

@@ -43,6 +43,10 @@ spec:
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: OWN_HOST, value: "$(POD).{{ include "metalog.peers" . }}" }
+            {{- if not (dig "limits" "memory" "" (.Values.resources | default dict)) }}
+            # With no limit it would borrow from the whole machine, and a pod past its request is evicted first.
+            - { name: METALOG_LOOP_MEMORY, value: 1GiB }
+            {{- end }}
           envFrom: {{ toJson .Values.envFrom }}
           {{- if .Values.maintenance }}
           command: [sleep, infinity]

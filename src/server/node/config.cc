@@ -144,10 +144,7 @@ class Uses {
     return (std::filesystem::path(config_.path_to(path)) / "").lexically_normal().parent_path();
   }
 
-  std::string machine_of(size_t node) const {
-    const std::string& host = config_.nodes[node].address.host;
-    return is_loopback(host) ? "localhost" : spelling_key(host);
-  }
+  std::string machine_of(size_t node) const { return machine_key(config_.nodes[node].address.host); }
 
   const Config& config_;
   std::map<std::string, size_t> owners_;
@@ -298,6 +295,10 @@ std::string Config::path_to(const std::string& written) const {
 }
 
 Status Setting::assign(Config& config, Bytes text) const {
+  if (text == "auto" && get(Config()) == kAutomatic) {
+    set(config, kAutomatic);
+    return {};
+  }
   const Result<uint64_t> value = choices.empty() ? parse_quantity(text, unit) : parse_choice(text, choices);
   if (!value) return value.failure();
   if (*value < least) return Failure{"must be at least " + format_quantity(least, unit)};
@@ -307,6 +308,7 @@ Status Setting::assign(Config& config, Bytes text) const {
 }
 
 std::string Setting::format(const Config& config) const {
+  if (get(config) == kAutomatic) return "auto";
   return choices.empty() ? format_quantity(get(config), unit) : std::string(choices[get(config)]);
 }
 

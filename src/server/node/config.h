@@ -19,6 +19,8 @@
 namespace metalog {
 
 inline constexpr size_t kMaxShards = 4096;
+// Stands for "auto" in a setting that follows the machine's memory.
+inline constexpr uint64_t kAutomatic = UINT64_MAX;
 
 // How nodes on one machine reach each other.
 enum class LocalTransport : uint8_t { kTcp, kUnix };
@@ -76,7 +78,10 @@ struct Config {
   LocalTransport local_transport = LocalTransport::kUnix;
   // Their lists of members stay empty here.
   SequencerOptions sequencer;
-  StorageOptions storage;
+  // Only StorageMemory makes it fit for use.
+  StorageOptions storage{.log = {.recent_bytes = kAutomatic, .cache_bytes = kAutomatic},
+                         .index = {.table_postings = kAutomatic, .cache_bytes = kAutomatic},
+                         .pages = {.memory_bytes = kAutomatic}};
   EngineOptions engine;     // Its memory is for all of a node's loops.
   size_t http_threads = 0;  // Zero stands for one for each of the engine's loops.
   dispatcher::Function function_defaults{.concurrency = 64, .timeout = 60s};

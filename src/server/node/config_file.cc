@@ -326,7 +326,7 @@ std::string format_config(const Config& config) {
       write_texts(table);
     }
     const bool founding = setting.key == "cluster.shards" || setting.key == "cluster.f";
-    const char* quote = setting.is_number() ? "" : "\"";
+    const char* quote = setting.is_number() && setting.get(config) != kAutomatic ? "" : "\"";
     out << (!founding && setting.get(config) == setting.get(defaults) ? "# " : "")
         << setting.key.substr(dot + 1) << " = " << quote << setting.format(config) << quote << '\n';
   }

@@ -24,7 +24,7 @@ namespace {
 constexpr Duration kPatience = 3s;
 constexpr Duration kHandOverTime = 2s;
 constexpr Duration kJoinTimeout = 30s;
-constexpr Duration kFileInterval = 1s;  // Between looks at what an operator may change.
+constexpr Duration kFileInterval = 1s;  // Between looks at what an operator or another program may change.
 // An engine takes one client for each of these in engine.memory.
 constexpr size_t kBytesForAClient = 4 * kKiB;
 constexpr size_t kLeastClients = 16'384;
@@ -45,7 +45,7 @@ Rack rack_of(const Config& config, const NodeConfig& engine) {
 
 ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members,
                          Mailbox<bool>& trims, const std::atomic<bool>& has_replaced_data,
-                         KnownSettings& settings) {
+                         KnownSettings& settings, const StorageMemory* memory) {
   switch (node.role) {
     case Role::kSequencer: {
       SequencerOptions options = config.sequencer_options();
@@ -53,7 +53,8 @@ ActorFactory factory_for(const Config& config, const NodeConfig& node, const std
       return [options](Env& env) { return make_sequencer(env, options); };
     }
     case Role::kStorage: {
-      StorageOptions options = storage_options(config, node, members);
+      StorageOptions options = storage_options(config, node, *memory, members);
+      options.log.spare_bytes = [memory] { return memory->lent_bytes(); };
       options.has_replaced_data = [&has_replaced_data] { return has_replaced_data.load(); };
       return [options](Env& env) { return make_storage(env, options); };
     }
@@ -83,8 +84,9 @@ class Node {
 
   Status run() {
     using Step = Status (Node::*)();
-    for (const Step step : {&Node::secure, &Node::lock, &Node::look_for_twin, &Node::join, &Node::start_http,
-                            &Node::serve, &Node::dispatch, &Node::back_up, &Node::serve_http}) {
+    for (const Step step :
+         {&Node::size_memory, &Node::secure, &Node::lock, &Node::look_for_twin, &Node::join,
+          &Node::start_http, &Node::serve, &Node::dispatch, &Node::back_up, &Node::serve_http}) {
       if (Status status = (this->*step)(); !status) return status;
     }
     log(text("running as ", name_of(node_.role), " on ", node_.listening().text(), ", with ",
@@ -95,6 +97,14 @@ class Node {
   }
 
  private:
+  Status size_memory() {
+    if (node_.role != Role::kStorage) return {};
+    const auto memory = StorageMemory::here(config_, node_);
+    if (!memory) return memory.failure();
+    memory_ = *memory;
+    return {};
+  }
+
   Status secure() {
     if (options_.insecure) return {};
     if (config_.secret_file.empty()) return check_stays_on_loopback();
@@ -208,7 +218,8 @@ class Node {
          .own_host = config_.local_transport == LocalTransport::kUnix ? std::optional(node_.address.host)
                                                                       : std::nullopt,
          .security = security_ ? &*security_ : nullptr,
-         .make_actor = factory_for(config_, node_, members_, trims_, has_replaced_data_, settings_),
+         .make_actor =
+             factory_for(config_, node_, members_, trims_, has_replaced_data_, settings_, memory_.get()),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
          .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients),
          .dispatchers_password = dispatchers_password_,
@@ -299,7 +310,9 @@ class Node {
           poller.watch(trims_.fd(), 0));
 
     for (size_t running = node_.loops; running > 0;) {
-      poller.wait(secret_watch_ || has_replaced_data_ ? monotonic_now() + kFileInterval : kNever);
+      const bool borrows = memory_ && memory_->may_borrow();
+      poller.wait(secret_watch_ || has_replaced_data_ || borrows ? monotonic_now() + kFileInterval : kNever);
+      if (borrows) memory_->follow(read_machine_memory());
       if (secret_watch_) secret_watch_->look();
       if (has_replaced_data_) has_replaced_data_ = has_replaced_data(dir_);
       if (!trims_.take().empty()) {
@@ -340,6 +353,7 @@ class Node {
   Mailbox<bool> trims_;
   std::atomic<bool> has_replaced_data_ = false;
   KnownSettings settings_;
+  std::shared_ptr<StorageMemory> memory_;
   std::atomic<http::DispatchersHelp*> dispatchers_help_ = nullptr;
   std::unique_ptr<http::Server> http_;
   std::unique_ptr<Server> server_;

@@ -8,6 +8,7 @@
 
 #include "server/backup/restore.h"
 #include "server/node/await_items.h"
+#include "server/node/storage_memory.h"
 #include "server/runtime/server.h"
 #include "server/sequencer/lifetime/object_terms.h"
 
@@ -247,8 +248,11 @@ Status FolderRestore::fill(Role role, Disk& folder, const Progress& progress) co
         const std::lock_guard lock(mutex);
         return reserved_bytes[device] += size_bytes;
       };
-      const RestoreOptions options{folder,          manifest_,   state_, carried,     config_.sequencer,
-                                   config_.storage, on_progress, end,    reserve_room};
+      const auto memory = StorageMemory::here(config_, *node);
+      if (!memory) return memory.failure();
+      const RestoreOptions options{
+          folder,      manifest_, state_,      carried, config_.sequencer, (*memory)->options(),
+          on_progress, end,       reserve_room};
       running.try_emplace(waiting.size(),
                           LoopOptions{config_.cluster, node->member(), loop,
                                       [options](Env& env) { return make_restore(env, options); }, end},

@@ -21,6 +21,10 @@ std::string spelling_key(const std::string& name) {
   return key == "127.0.0.1" || key == "::1" ? "localhost" : key;
 }
 
+std::string machine_key(const std::string& host) {
+  return is_loopback(host) ? "localhost" : spelling_key(host);
+}
+
 void unify_domains(std::vector<NodeConfig>& nodes) {
   std::map<std::string, std::string> first_spellings;
   for (NodeConfig& node : nodes) {

@@ -184,7 +184,9 @@ class StandbyHost {
     Dialer dialer(nullptr);
     std::deque<Loop> loops;
     for (const NodeConfig& node : nodes_with(Role::kStorage)) {
-      const auto make = [&, options = storage_options(config_, node, config_.members())](Env& env) {
+      const auto memory = StorageMemory::here(config_, node);
+      if (!memory) return memory.failure();
+      const auto make = [&, options = storage_options(config_, node, **memory, config_.members())](Env& env) {
         return backup::make_standby_loop(env, options, site_, supply);
       };
       for (uint8_t loop = 0; loop < node.loops; ++loop) {

@@ -4,8 +4,9 @@
 
 namespace metalog {
 
-StorageOptions storage_options(const Config& config, const NodeConfig& node, std::vector<Member> seeds) {
-  StorageOptions options = config.storage;
+StorageOptions storage_options(const Config& config, const NodeConfig& node, const StorageMemory& memory,
+                               std::vector<Member> seeds) {
+  StorageOptions options = memory.options();
   options.seeds = std::move(seeds);
   options.has_tenants = !config.secret_file.empty();
   // The rest is for connections, the index and held files.

@@ -31,6 +31,8 @@ namespace metalog {
 namespace storage {
 namespace {
 
+// While the log borrows memory, the index keeps a posting for each so many bytes, which is a typical record.
+constexpr size_t kBytesForAPosting = 400;
 constexpr uint64_t kSegmentsPerCheckpoint = 8;
 constexpr Duration kBusyFor = 200ms;
 constexpr Duration kNoticeableWait = 4ms;
@@ -77,7 +79,7 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
                .is_near = std::bind_front(&Storage::is_gateway_of, this),
                .anchored = anchor.seen()},
               *this),
-        page_memory_(options.pages.memory_bytes, options.log.recent_bytes),
+        page_memory_(options.pages.memory_bytes),
         held_disk_(env, options.log.capacity_bytes, options.owed_on_disk),
         page_store_(env, options.pages, options.log.capacity_bytes, *log_, held_disk_,
                     [this](ShardId shard) {
@@ -173,6 +175,7 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
     if (leftovers_) context_.wake_at(leftovers_->poll());
     if (withheld_) context_.wake_at(withheld_->poll());
     context_.wake_at(log_->poll());
+    index_->keep_more(log_->borrowed_bytes() / kBytesForAPosting);
     context_.wake_at(index_->poll());
     context_.wake_at(held_disk_.poll());
     if (log_->bad_file()) return stop_for(*log_->bad_file(), at_stake());

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "common/base/memory.h"
+
 namespace metalog::wal {
 
 void Shared::fail(const Failure& failure) {
@@ -12,6 +14,15 @@ void Shared::fail(const Failure& failure) {
     return;
   }
   env.reboot(text("the log's disk failed: ", failure.message));
+}
+
+void Shared::give_back(Blocks blocks) {
+  env.disk().start_job(
+      [held = std::make_shared<Blocks>(std::move(blocks))] {
+        return_pages(held->at(0), held->count() * kBlockBytes);
+        *held = {};
+      },
+      [] {});
 }
 
 }  // namespace metalog::wal

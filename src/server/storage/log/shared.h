@@ -6,6 +6,7 @@
 
 #include "common/actor/env.h"
 #include "server/storage/log/batch_table.h"
+#include "server/storage/log/block.h"
 #include "server/storage/log/catalog.h"
 #include "server/storage/log/layout.h"
 #include "server/storage/log/log.h"
@@ -33,10 +34,13 @@ struct LoadedTable {
 struct Shared {
   // Nothing more is written or reported as durable.
   void fail(const Failure& failure);
+  // To the system, and not only to the allocator. That takes milliseconds, so a job does it.
+  void give_back(Blocks blocks);
 
   Env& env;
   const LogOptions options;
   Catalog catalog;
+  size_t recent_bytes = options.recent_bytes + options.spare_bytes();
   Layout layout;
   uint64_t durable_position = 0;  // The end of a batch.
   // Those of all unsealed and recent segments, and some others.

@@ -15,7 +15,7 @@ constexpr size_t kMaxLoading = 2;
 }  // namespace
 
 WarmTail::WarmTail(Shared& shared) : shared_(shared) {
-  uint64_t room_blocks = shared.options.recent_bytes / kBlockBytes;
+  uint64_t room_blocks = shared.recent_bytes / kBlockBytes;
   for (const Segment& segment : boost::adaptors::reverse(shared.catalog.all())) {
     for (uint64_t end = segment.end_block(); end > segment.id + 1 && room_blocks > 0;) {
       const uint64_t count = std::min({kPieceBlocks, room_blocks, end - segment.id - 1});
@@ -43,14 +43,10 @@ void WarmTail::clear() {
 }
 
 void WarmTail::poll(uint64_t written_bytes) {
-  if (leaving_) {
-    // Giving many pages back is slow.
-    shared_.env.disk().start_job([contents = std::move(leaving_)] { *contents = {}; }, [] {});
-  }
-  if (!pieces_.empty() && size_bytes_ + written_bytes > shared_.options.recent_bytes) {
+  for (const auto& left : std::exchange(leaving_, {})) shared_.give_back(std::move(left->blocks));
+  for (; !pieces_.empty() && size_bytes_ + written_bytes > shared_.recent_bytes; pieces_.pop_back()) {
     size_bytes_ -= pieces_.back().count * kBlockBytes;
-    leaving_ = std::move(pieces_.back().contents);
-    pieces_.pop_back();
+    if (pieces_.back().contents) leaving_.push_back(std::move(pieces_.back().contents));
   }
   while (started_ < pieces_.size() && loading_ < kMaxLoading) load(started_++);
 }

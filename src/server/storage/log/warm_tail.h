@@ -41,7 +41,7 @@ class WarmTail {
   uint64_t size_bytes_ = 0;
   size_t started_ = 0;
   size_t loading_ = 0;
-  std::shared_ptr<Contents> leaving_;
+  std::vector<std::shared_ptr<Contents>> leaving_;
 };
 
 }  // namespace metalog::wal

@@ -294,6 +294,12 @@ void Writer::mark_durable(const Write& write) {
   if (image.segment.end != 0) shared_.catalog.put(image.segment);
 }
 
+// A segment that trims have removed isn't worth the spare memory, so a short log takes none.
+size_t Writer::bytes_to_keep() const {
+  const bool is_stored = shared_.catalog.find(images_.front()->segment.id) != nullptr;
+  return is_stored ? shared_.recent_bytes : shared_.options.recent_bytes;
+}
+
 void Writer::drop_old_images() {
   for (const auto& image : leaving_) {
     if (image->populated && image->blocks.count() > free_blocks_.count())
@@ -307,10 +313,11 @@ void Writer::drop_old_images() {
     if (image.written_blocks < blocks_for(image.used)) break;
     image.file.reset();
   }
-  const LogOptions& options = shared_.options;
+  const size_t most_allocated_bytes =
+      kMostOverallocation * (shared_.options.recent_bytes + shared_.options.segment_bytes) +
+      shared_.recent_bytes - shared_.options.recent_bytes;
   while (open_ > 0 && images_.size() > 1 &&
-         (end_position_ - images_[1]->segment.id * kPayloadBytes >= options.recent_bytes ||
-          allocated_bytes_ > kMostOverallocation * (options.recent_bytes + options.segment_bytes))) {
+         (bytes_from(*images_[1]) >= bytes_to_keep() || allocated_bytes_ > most_allocated_bytes)) {
     allocated_bytes_ -= images_.front()->blocks.count() * kBlockBytes;
     CHECK(writes_.empty() || writes_.front().image != images_.front().get());
     leaving_.push_back(std::move(images_.front()));
@@ -328,9 +335,9 @@ void Writer::prepare_memory() {
   if (count < kHugePageBlocks || free_blocks_.count() >= count) return;
   const Image& newest = *images_.back();
   const uint64_t roll_position = (newest.segment.id + newest.capacity_blocks) * kPayloadBytes;
-  const bool one_comes_free =
-      images_.size() > 1 && images_[0]->populated && images_[0]->blocks.count() >= count &&
-      roll_position - images_[1]->segment.id * kPayloadBytes > shared_.options.recent_bytes;
+  const bool one_comes_free = images_.size() > 1 && images_[0]->populated &&
+                              images_[0]->blocks.count() >= count &&
+                              roll_position - images_[1]->segment.id * kPayloadBytes > bytes_to_keep();
   if (one_comes_free) return;
   populating_ = true;
   auto blocks = std::make_shared<Blocks>(count);
@@ -342,10 +349,8 @@ void Writer::prepare_memory() {
       });
 }
 
-// Giving many pages back takes milliseconds.
 void Writer::discard(Blocks blocks) {
-  if (blocks.count() < kHugePageBlocks) return;
-  shared_.env.disk().start_job([held = std::make_shared<Blocks>(std::move(blocks))] { *held = {}; }, [] {});
+  if (blocks.count() >= kHugePageBlocks) shared_.give_back(std::move(blocks));
 }
 
 void Writer::describe(Health& health) const {

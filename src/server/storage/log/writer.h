@@ -53,6 +53,7 @@ class Writer {
   SegmentId first_open() const { return open_ < images_.size() ? images_[open_]->segment.id : next_segment_; }
 
   uint64_t end_position() const { return end_position_; }
+  size_t recent_bytes() const { return images_.empty() ? 0 : bytes_from(*images_.front()); }
   bool has_draft_file() const { return drafts_.file() != nullptr; }
   // How much the segments have grown in this boot.
   uint64_t added_bytes() const { return added_bytes_; }
@@ -113,6 +114,9 @@ class Writer {
   void start(Write& write);
   void on_written(Write& write, const Status& status);
   void mark_durable(const Write& write);
+  size_t bytes_from(const Image& image) const { return end_position_ - image.segment.id * kPayloadBytes; }
+  // So much of the log must follow the oldest image before it leaves.
+  size_t bytes_to_keep() const;
   void drop_old_images();
   void prepare_memory();
   void discard(Blocks blocks);

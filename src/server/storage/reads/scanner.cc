@@ -134,7 +134,7 @@ bool Scanner::add_row(const Posting& posting, const wire::Fetch& fetch, SeqNum s
 void Scanner::read_ahead(const wire::Fetch& fetch, SeqNum snapshot) {
   const bool in_a_row = std::exchange(scanned_upto_, snapshot) == fetch.after;
   const bool is_old =
-      postings_[0].location.position + context_.page_memory.recent_bytes() < context_.log.end_position();
+      postings_[0].location.position + context_.log.recent_bytes() < context_.log.end_position();
   if (!in_a_row || !is_old || !context_.disk_line.is_open()) return;
   const PostingRange next{snapshot, snapshot + kRangesAhead * (snapshot - fetch.after), kMaxRows};
   if (history_.find(kWholeShard, next, postings_) != Lookup::kReady) return;

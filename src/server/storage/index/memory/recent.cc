@@ -9,6 +9,8 @@ constexpr size_t kLeastGenerationPostings = 4;
 constexpr size_t kMostGenerationPostings = 1 << 23;
 // So 1.75 to 2.75 generations are in memory, which outlasts most workflows.
 constexpr uint64_t kQuartersKept = 7;
+// With more, the buckets' lists would grow long.
+constexpr size_t kMostFurtherGenerations = 4;
 constexpr uint64_t kMostUnwrittenGenerations = 3;
 constexpr size_t kChunksPerGeneration = 8;
 constexpr size_t kLeastChunkNodes = 16;
@@ -182,10 +184,16 @@ void Recent::mark_written() {
   ordered_when_written_ = ordered_when_frozen_;
 }
 
+void Recent::keep_more(size_t postings) {
+  more_postings_ = std::min(postings, kMostFurtherGenerations * generation_postings_);
+}
+
 void Recent::poll() {
   while (generations_.oldest() < generations_.newest()) {
     const Number next = generations_.begin_of(generations_.oldest() + 1);
-    if (next > written_ || 4 * (ring_.end() - next) < kQuartersKept * generation_postings_) break;
+    if (next > written_ ||
+        4 * (ring_.end() - next) < kQuartersKept * generation_postings_ + 4 * more_postings_)
+      break;
     generations_.drop_oldest();
     ring_.drop_before(next);
     erase_if(listings_, [&](auto& listed) { return !listed.second.drop_before(next); });
