@@ -255,6 +255,28 @@ TEST_F(WarmPages, BytesThatAnErasureOvertakesReachNoDisk) {
   EXPECT_EQ(cluster.find_on_disks(mark_of(0)), "");
 }
 
+TEST_F(WarmPages, SteadyErasuresKeepNoneFromTheSuccessor) {
+  const Node& successor = follower(true);
+  const auto behind = [&] { return successor.host().metric("storage_pages_behind"); };
+  int person = 0;
+  const auto erase_another = [&] {
+    const std::string name = text("person/", ++person);
+    engine(0).erase({name, append(name, "an address")});
+    EXPECT_GT(cluster.primary(0).host().metric("storage_unpurged_erasures"), 0);
+  };
+  for (size_t first = 0; first < kShipments; first += 10) {
+    erase_another();
+    step(first, 10);
+  }
+  engine(0).erase({shipment(kShipments - 1), engine(0).tail()});
+  for (const Time end = cluster.world().now() + 4s; cluster.world().now() < end;) erase_another();
+  EXPECT_LE(behind(), 1);
+  engine(0).erase_and_wait({shipment(kShipments - 1), engine(0).tail()});
+  EXPECT_EQ(cluster.find_on_disks(mark_of(kShipments - 1)), "");
+  kill_primary();
+  EXPECT_LE(reads_for_a_resume(), kMostReads);
+}
+
 TEST_F(WarmPages, FilesFromBeforeAnErasureGoAtTheBoot) {
   const Node& successor = follower(true);
   const Folder old = successor.disk().backup();

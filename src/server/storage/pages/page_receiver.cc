@@ -136,9 +136,11 @@ void PageReceiver::on_pulled(Address from, const PulledPages& pulled) {
   if (stage_ != Stage::kPulled || from != sender_) return;
   auto& [own, end] = lacks_.back();
   if (pulled.file.id != own.id || pulled.file.size_bytes != own.size_bytes) return;
-  // Its own purge may have passed already. The repeat comes after the sender's.
-  if (pulled.purged < context_.state().erasures().count()) return;
-  if (!pulled.blocks.empty() && !context_.page_store.append_raw(shard_, own, pulled.blocks))
+  // It may know of erasures that the sender didn't, and its own purge of those may have passed already.
+  std::string room;
+  const auto blocks = context_.page_store.without_erased(pulled.blocks, own.size_bytes, pulled.purged, room);
+  if (!blocks) return;
+  if (!blocks->empty() && !context_.page_store.append_raw(shard_, own, *blocks))
     return enter(Stage::kNoRound);
   own.size_bytes += pulled.blocks.size();
   if (pulled.blocks.empty() || own.size_bytes >= end) lacks_.pop_back();

@@ -160,22 +160,27 @@ void PageSender::on_pull(Address from, const PullPages& pull) {
   PageStore& store = context_.page_store;
   successor.trusted_until = context_.env.now + kPatience * interval_;
   if (successor.stage == Stage::kSent) successor.next_at = context_.env.now + 2 * kAnswerTimeout * interval_;
-  if (successor.is_reading || context_.is_purging() || pull.size_bytes > store.options().stripe_bytes ||
+  if (successor.is_reading || pull.size_bytes > store.options().stripe_bytes ||
       context_.env.backlog_bytes(from) > kMostBacklogBytes)
     return;
-  const PulledPages lost{shard_, pull.file, context_.purged};
   if (std::ranges::count(store.files(shard_), pull.file.id, &PageFile::id) == 0)
-    return context_.send(from, lost);
+    return send_blocks(from, pull.file, {}, context_.state().erasures().count());
   successor.is_reading = true;
-  store.start_raw_read(
-      shard_, pull.file.number, pull.file.size_bytes, pull.size_bytes,
-      [this, from, pulled = lost, weak = std::weak_ptr(found->second)](Bytes blocks) mutable {
-        const std::shared_ptr<Successor> asker = weak.lock();
-        if (!asker) return;
-        asker->is_reading = false;
-        pulled.blocks = blocks;
-        if (pulled.purged == context_.state().erasures().count()) context_.send(from, pulled);
-      });
+  store.start_raw_read(shard_, pull.file.number, pull.file.size_bytes, pull.size_bytes,
+                       [this, from, file = pull.file, purged = context_.purged,
+                        weak = std::weak_ptr(found->second)](Bytes blocks) {
+                         const std::shared_ptr<Successor> asker = weak.lock();
+                         if (!asker) return;
+                         asker->is_reading = false;
+                         send_blocks(from, file, blocks, purged);
+                       });
+}
+
+// It doesn't wait for the purge, since under steady erasures there always is one.
+void PageSender::send_blocks(Address to, const PageFile& file, Bytes blocks, uint64_t purged) {
+  std::string room;
+  if (const auto clean = context_.page_store.without_erased(blocks, file.size_bytes, purged, room))
+    context_.send(to, PulledPages{shard_, file, context_.state().erasures().count(), *clean});
 }
 
 }  // namespace metalog::storage

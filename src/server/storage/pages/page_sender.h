@@ -50,6 +50,8 @@ class PageSender {
   void begin_round(Successor& successor);
   void add_slots(Successor& successor);
   void forget_round(Successor& successor);
+  // The blocks have no data of the first `purged` erasures.
+  void send_blocks(Address to, const PageFile& file, Bytes blocks, uint64_t purged);
 
   Context& context_;
   const ReplicaLog& replica_log_;

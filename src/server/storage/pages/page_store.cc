@@ -1,5 +1,6 @@
 #include "server/storage/pages/page_store.h"
 
+#include "server/storage/erase/redaction.h"
 #include "server/storage/pages/page_files.h"
 #include "server/storage/pages/page_room.h"
 #include "server/storage/pages/table_journal.h"
@@ -263,6 +264,20 @@ bool PageStore::append_raw(ShardId shard, const PageFile& file, Bytes blocks) {
     return false;
   parts_->mirrored_bytes += blocks.size();
   return true;
+}
+
+std::optional<Bytes> PageStore::without_erased(Bytes blocks, uint64_t offset, uint64_t purged,
+                                               std::string& room) const {
+  const Erasures& erasures = parts_->state->erasures();
+  if (purged >= erasures.count()) return blocks;
+  if (erasures.outdates(purged) || offset % kBlockBytes != 0 || blocks.size() % kBlockBytes != 0)
+    return std::nullopt;
+  std::vector<uint64_t> home_keys;
+  for (uint64_t number = purged + 1; number <= erasures.count(); ++number)
+    home_keys.push_back(sweep_key(erasures.at(number).tag));
+  std::ranges::sort(home_keys);
+  StripeFormat{parts_->env.cluster, options().stripe_bytes}.sweep(room.assign(blocks), offset, home_keys);
+  return room;
 }
 
 uint64_t PageStore::flush(ShardId shard) { return parts_->files.flush(shard); }

@@ -94,6 +94,10 @@ class PageStore {
   // Adds whole blocks at `file.size_bytes`, and is false unless the file ends there. Zero begins a file, in
   // place of any with that number and another ID. They have nothing that a known erasure covers.
   bool append_raw(ShardId shard, const PageFile& file, Bytes blocks);
+  // For blocks from `offset` of a file that has no data of the first `purged` erasures. Gives them as a purge
+  // of all known ones would leave them, if need be in `room`. Nothing if those are no longer listed.
+  std::optional<Bytes> without_erased(Bytes blocks, uint64_t offset, uint64_t purged,
+                                      std::string& room) const;
 
   // Call it once the State names this boot, before any replica begins. The State must outlive this.
   void take_over(const State& state, uint64_t purged);

@@ -128,4 +128,12 @@ Result<bool> StripeFormat::sweep(File& file, uint64_t offset, uint64_t end,
   return true;
 }
 
+void StripeFormat::sweep(std::span<char> blocks, uint64_t offset, std::span<const uint64_t> home_keys) const {
+  CHECK(offset % kBlockBytes == 0 && blocks.size() % kBlockBytes == 0);
+  for (size_t at = offset % stripe_bytes; !blocks.empty(); at = 0) {
+    zero_pieces(blocks.first(std::min(blocks.size(), room_bytes() - at)), home_keys, cluster);
+    blocks = blocks.subspan(std::min(blocks.size(), stripe_bytes - at));
+  }
+}
+
 }  // namespace metalog::storage

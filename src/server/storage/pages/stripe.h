@@ -23,6 +23,8 @@ struct StripeFormat {
   // is unsound there. It leaves the file alone from `end` on. True if it had to read the pieces, and then the
   // file needs a sync.
   Result<bool> sweep(File& file, uint64_t offset, uint64_t end, std::span<const uint64_t> home_keys) const;
+  // The same for whole blocks in memory, which begin between two pieces, at `offset` of their file.
+  void sweep(std::span<char> blocks, uint64_t offset, std::span<const uint64_t> home_keys) const;
 
   ClusterId cluster{};
   size_t stripe_bytes = 0;
