@@ -200,7 +200,7 @@ TEST_F(TagPages, ShowInTheStatusAndAreGoneBeforeAnAppendIsRefused) {
 
 TEST_F(TagPages, OutlastTheirFilesWhileTheirWorkflowSleeps) {
   run_workflows(20);
-  for (size_t round = 0; round < 100; ++round) {
+  for (size_t round = 0; round < 200; ++round) {
     for (size_t i = 1; i < kWorkflows; ++i) {
       step(i, round % 10 == 9 ? kRelease : kHold);
       disk_reads_to_replay(i);

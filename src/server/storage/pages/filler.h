@@ -14,10 +14,14 @@ class Filler {
   // Whether the index has exactly the tag's records up to the replica's `through`, and the holds that the
   // trims depend on. The rest may be called only then.
   bool knows_all_of(const TagKey& tag) const;
+  // The same for every tag without an open link.
+  bool knows_all() const;
 
   // Brings a page that is behind up to date, unless it lacks over `most` records. If it can never be filled,
   // it is dropped, and `cached` becomes null.
   Lookup fill(CachedPage*& cached, size_t most, Loads loads, Answerer& answerer);
+  // Whether the last fill or birth waits for more records than it was allowed to load.
+  bool lacks_records() const { return lacks_records_; }
   // Afterwards the page says whether its tag is held.
   Lookup find_hold(CachedPage& cached);
   // Begins a held tag's page, unless its records have left memory.
@@ -37,6 +41,7 @@ class Filler {
   TagHistory history_;
   Shelf& shelf_;
   std::vector<Posting> postings_;
+  bool lacks_records_ = false;
 };
 
 }  // namespace metalog::storage

@@ -21,7 +21,7 @@ struct PageRound {
   // The slots were true at this position and entry of the metalog.
   PagePosition position;
   MetaIndex applied;
-  uint64_t current_pages = 0;  // How many of all its slots aren't behind.
+  uint64_t current_pages = 0;  // How many slots it has. Those that are behind mostly only lag, and count.
   bool is_whole = false;       // With the rounds that were taken, this has all its slots.
   std::vector<PageFile> files;
   std::vector<KeyedSlot> slots;

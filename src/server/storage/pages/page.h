@@ -13,6 +13,9 @@
 
 namespace metalog::storage {
 
+// What the table has of a tag. Tags that share it take each other's place, and the page says whose it is.
+inline uint64_t slot_key(const TagKey& tag) { return tag.high; }
+
 struct PageFacts {
   bool is_held() const { return floor != SeqNum(); }
   void begin_after_record(SeqNum seq) {

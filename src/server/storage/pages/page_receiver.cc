@@ -68,7 +68,7 @@ void PageReceiver::on_round(Address from, PageRound round) {
   newest_round_ = {round.epoch, round.round};
   unused_looks_ = 0;
   // Otherwise a cold replica that leads for a moment would wipe a warm one.
-  if (store.slots(shard_) - store.slots_behind(shard_) > 2 * round.current_pages + kFewPages) return;
+  if (store.slots(shard_) > 2 * round.current_pages + kFewPages) return;
   heard_at_ = context_.env.now;
   if (!changes_after_) {
     changes_after_ = replica_log_.settled().length;

@@ -92,7 +92,7 @@ void PageSender::begin_round(Successor& successor) {
                      .round = ++rounds_,
                      .position = {replica_log_.settled().length, replica_log_.through()},
                      .applied = context_.state().index(),
-                     .current_pages = store.slots(shard_) - store.slots_behind(shard_)};
+                     .current_pages = store.slots(shard_)};
   successor.cursor_after_round = successor.cursor;
   if (successor.answers) add_slots(successor);
   successor.round.is_whole = !successor.cursor_after_round && successor.changed.empty();

@@ -191,6 +191,8 @@ bool PageStore::is_on() const {
 
 bool PageStore::has_slots(ShardId shard) const { return parts_->totals(shard).slots > 0; }
 
+bool PageStore::is_ahead(ShardId shard) const { return parts_->table(shard) != parts_->usable(shard); }
+
 void PageStore::prefetch(ShardId shard, std::span<const uint64_t> keys) const {
   if (const PageTable* table = parts_->table(shard)) table->prefetch(keys);
 }
@@ -307,7 +309,7 @@ uint64_t PageStore::loads_finished() const { return parts_->files.loads_finished
 
 std::vector<PageFile> PageStore::closed_files(ShardId shard) const {
   // A scan would find none of their pages.
-  if (parts_->table(shard) != parts_->usable(shard)) return {};
+  if (is_ahead(shard)) return {};
   return parts_->unretired(shard, true);
 }
 std::vector<PageFile> PageStore::files(ShardId shard) const { return parts_->unretired(shard, false); }

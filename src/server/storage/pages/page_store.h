@@ -39,6 +39,7 @@ class PageStore {
   // The table has only `TagKey::high` of a tag, which is its `key` here. After a boot it finds nothing, and
   // ignores `set`, until the replica has settled as far as it had before.
   bool has_slots(ShardId shard) const;
+  bool is_ahead(ShardId shard) const;
   void prefetch(ShardId shard, std::span<const uint64_t> keys) const;
   std::optional<PageSlot> find(ShardId shard, uint64_t key) const;
   // The head must reflect nothing that the replica has yet to settle.

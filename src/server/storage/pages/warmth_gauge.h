@@ -18,9 +18,10 @@ class WarmthGauge {
     const PageStore& store = context_.page_store;
     if (env.now < tell_at_ || !store.is_on()) return;
     tell_at_ = env.now + wire::kWarmthInterval;
+    // Any number of pages may be behind just because they lag, and even the others spare most reads.
     wire::Warmth warmth{env.self, env.boot, {}, store.size_bytes()};
     for (ShardId shard = 0; shard < context_.state().shard_count(); ++shard) {
-      const wire::ShardPages pages{shard, store.slots(shard) - store.slots_behind(shard), is_copying_(shard)};
+      const wire::ShardPages pages{shard, store.slots(shard), is_copying_(shard)};
       if (pages.count > 0 || pages.is_copying) warmth.shards.push_back(pages);
     }
     has_had_any_ |= !warmth.shards.empty();
