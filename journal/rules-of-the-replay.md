@@ -31,7 +31,7 @@ A cancel calls a step again if another run's claim is open, since that finds out
 A claim that follows a pause says `unshared`. Inferring that from the pause was rejected, since 0.6.0's eighth claim follows one too, and has served many calls.
 
 ## Sleeps
-A sleep that paces a step must end after a cancel, so that the workflow gets to the wait whose handler refunds. A cooling-off sleep must not. Their histories are the same, and 0.6.0 guessed from the step's limit and age. Only the code differs: the second leads to an operation while the step is unfinished. So the end is tried.
+A sleep that paces a step must end after a cancel, so that the workflow gets to the wait whose handler refunds. A cooling-off sleep must not. Their histories are the same, and 0.6.0 guessed from the step's limit and age. Only the code differs: the second leads to an effect while the step is unfinished. So the end is tried.
 
 | option | verdict |
 | --- | --- |
@@ -39,6 +39,17 @@ A sleep that paces a step must end after a cancel, so that the workflow gets to 
 | A belief for each sleep | Beliefs are searched blindly, in at most 32 replays. |
 | Replay at once | The run's calls that are under way would be made again, and lose an attempt. |
 | **Begin nothing more, let those calls end, and replay with that sleep interrupted** | Chosen. One belief covers all histories in which 0.6.0 has gone on. |
+
+At first a sleep was interrupted if it led to any operation. That [lost a refund](bugs/cancels/paced-parcel-loses-its-refund-beside-a-slow-step.md) whose handler was around a wait. Now only an operation that the cancel can't stop counts. So a late sleep can bring its branch to a place where it gets the cancel, and never to a new effect.
+
+The trial shows the workflow's code an outcome that may be taken back, which [failed a property test](bugs/cancels/two-runs-disagreed-about-a-late-sleep.md). These ways round it were weighed, and none was built:
+
+| option | verdict |
+| --- | --- |
+| Never take the end back, and raise `Cancelled` at the plain step | As above, it refunds a charge that was never made. |
+| Never take it back, and wait for an operator | Every cancel in a cooling-off time would stall if another step is slow just then. |
+| Try only beside plain steps | A sleep that paces a signal or a cancellable step would lose a refund that 0.6.0 makes. |
+| Try only while the run has no call, and replay from memory | The code would still see the end. All branches would stand still during a call, and a deadline couldn't drop one that hangs. |
 
 A sleep that is awaited together with its step, and then followed by a plain step, still leads to that step. A paced batch is the same program.
 

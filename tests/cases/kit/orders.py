@@ -4,8 +4,8 @@ say.
 An order is a list of stages, each a list of steps that run at once. A step's `faults` has an entry for the
 original and for each copy: it is `refused`, or its answers are `lost`, or it works. Its `undo` may refund in
 an inner step and then fail (`bounces`), or be `refused`. The bank decides how often it is `busy`, and whether
-it is then `down` for an hour. A `cooling` sleep leads to a charge, and a `pace` to a wait whose handler
-refunds.
+it is then `down` for an hour. A `cooling` sleep leads to a charge, and a `watched` one also to a wait.
+A `pace` leads to a wait whose handler refunds once the steps are over, and a `parcel` does so at once.
 """
 
 import re
@@ -40,19 +40,24 @@ async def order(context, plan):
         backoff = (0.01, 0.02) if it["pauses"] == "backoff" else None
         options = {"attempts": 2 if fault == "lost" else None, "limit": it["limit"], "backoff": backoff}
         return context.step(it["name"], call, undo=undo if it["undo"] else None, **options)
+    async def delivery():
+        try:
+            await context.wait_for("delivered")
+        except workflow.Cancelled:
+            await context.step("handler", lambda key: bank("handler", key, name))
+            raise
     async def beside(sleep):
         await context.sleep(sleep, 2)
-        if sleep == "cooling":
-            await context.step("charge", lambda key: bank("charge", key, name))
+        if sleep == "parcel":
+            await delivery()
+        elif sleep != "pace":
+            waits = [context.wait_for("scan", timeout=3600)] if sleep == "watched" else []
+            await asyncio.gather(*waits, context.step("charge", lambda key: bank("charge", key, name)))
     for stage in plan["stages"]:
         works = [*map(step, stage), *([beside(plan["sleep"])] if plan["sleep"] else [])]
         await (asyncio.gather(*works) if len(works) > 1 else works[0])
-    try:
-        if plan["sleep"]:
-            await context.wait_for("delivered")
-    except workflow.Cancelled:
-        await context.step("handler", lambda key: bank("handler", key, name))
-        raise
+    if plan["sleep"]:
+        await delivery()
 """
 TS = """
 async function order(context, plan) {
@@ -79,18 +84,20 @@ async function order(context, plan) {
     const options = { attempts: fault === "lost" ? 2 : undefined, limit: it.limit ?? undefined, backoffMs };
     return context.step(it.name, call, { undo: it.undo ? undo : undefined, ...options });
   }
-  async function beside(sleep) {
-    await context.sleep(sleep, 2000);
-    if (sleep === "cooling") await context.step("charge", (key) => bank("charge", key, name));
-  }
-  for (const stage of plan.stages) await Promise.all([...stage.map(step), plan.sleep && beside(plan.sleep)]);
-  try {
-    if (plan.sleep) await context.waitFor("delivered");
-  } catch (error) {
+  const delivery = () => context.waitFor("delivered").catch(async (error) => {
     if (error instanceof workflow.Cancelled)
       await context.step("handler", (key) => bank("handler", key, name));
     throw error;
+  });
+  async function beside(sleep) {
+    await context.sleep(sleep, 2000);
+    if (sleep === "parcel") return delivery();
+    if (sleep === "pace") return;
+    const wait = sleep === "watched" && context.waitFor("scan", { timeoutMs: 3_600_000 });
+    await Promise.all([wait, context.step("charge", (key) => bank("charge", key, name))]);
   }
+  for (const stage of plan.stages) await Promise.all([...stage.map(step), plan.sleep && beside(plan.sleep)]);
+  if (plan.sleep) await delivery();
 }
 """
 LIVES = 3  # The original, and two copies.
@@ -98,7 +105,7 @@ LIVES = 3  # The original, and two copies.
 
 def draw_plan(draw, overlaps):
     """One with a sleep has one stage of plain steps."""
-    sleep = draw.choice(["cooling", "pace", *[None] * 8]) if overlaps else None
+    sleep = draw.choice(["cooling", "watched", "pace", "parcel", *[None] * 8]) if overlaps else None
 
     def step(name):
         faults = [

@@ -17,7 +17,7 @@ const MAX_REPLAYS_OF_A_KIND = 32;
 /** Only the last suspension doesn't fit. That can tell a patch's paths apart, but stops no workflow. */
 export class OtherWait extends HistoryMismatch {}
 
-/** The end of the sleep whose ID is the message was only tried, and has led to another operation. */
+/** The end of the sleep whose ID is the message was only tried, and has led to what no cancel stops. */
 export class LedOn extends HistoryMismatch {}
 
 /** Those of one round. */

@@ -1,7 +1,8 @@
 // A plain sleep that runs out while the interruption waits for a step may pace that step, or be its deadline.
 //
-// So its end is tried. If another operation follows at once, the sleep was on the way to that, and must be
-// interrupted as if no step were unfinished. That operation never begins, and the round is replayed.
+// So its end is tried. If an operation follows at once that the interruption wouldn't stop, the sleep was on the
+// way to that, and must be interrupted as if no step were unfinished. Nothing of that turn begins, the workflow
+// is given nothing more, and the round is replayed.
 import { type Beliefs, LedOn } from "./beliefs.js";
 import type { Interruption } from "./interruption.js";
 import { type Operation, Recorded, Sleep } from "./operations.js";
@@ -16,6 +17,8 @@ export class LateSleeps {
   #ending: Operation | undefined;
   /** Its end has begun this turn. */
   #tried: Operation | undefined;
+  /** They have begun in that turn. */
+  #followers: Operation[] = [];
   #ledOn: LedOn | undefined;
 
   constructor(
@@ -40,10 +43,24 @@ export class LateSleeps {
 
   noteGiven(operation: Operation): void {
     this.#tried = operation === this.#ending ? operation : undefined;
+    this.#followers = [];
   }
 
-  noteBegun(): void {
-    if (this.#tried && this.beliefs.hold("sleeps are tried")) this.#ledOn ??= new LedOn(this.#tried.id);
+  /** If it makes a sleep lead on, this gives the others that have followed that. */
+  noteBegun(operation: Operation): Operation[] {
+    if (!this.#tried || this.#ledOn) return [];
+    if (this.#wouldBeStopped(operation)) {
+      this.#followers.push(operation);
+    } else if (this.beliefs.hold("sleeps are tried")) {
+      this.#ledOn = new LedOn(this.#tried.id);
+      return this.#followers;
+    }
+    return [];
+  }
+
+  /** Whether its outcome is to be kept from a replay that has been taken back. */
+  withholds(operation: Operation): boolean {
+    return !!this.#ledOn && !operation.inStep;
   }
 
   /** True while this run's calls are under way, which a replay would repeat. Then it throws. */
@@ -56,6 +73,14 @@ export class LateSleeps {
 
   check(): void {
     if (this.#ledOn) throw this.#ledOn;
+  }
+
+  /** A wait isn't if its signal has preceded the cancel. */
+  #wouldBeStopped(operation: Operation): boolean {
+    if (operation instanceof Recorded) return !!operation.cancellable;
+    const position = operation.position();
+    const isInTime = position && !this.interruption.isDueBefore(position);
+    return operation.cancellable !== false && !isInTime;
   }
 
   /**

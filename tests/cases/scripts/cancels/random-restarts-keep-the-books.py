@@ -97,7 +97,7 @@ class Order:
             counts[f"cancelled beside {self.plan['sleep']}"] += 1
             was_beside = next(it for it in w.client.records(self.id) if it.id == "step/s00").time > due
             if "charge" in effects or (
-                self.plan["sleep"] == "pace" and was_beside and "handler" not in effects
+                self.plan["sleep"] in ("pace", "parcel") and was_beside and "handler" not in effects
             ):
                 self.problems.append("the cancel has met the sleep wrongly")
 

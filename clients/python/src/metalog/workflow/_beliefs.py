@@ -20,7 +20,7 @@ class OtherWait(HistoryMismatch):
 
 
 class LedOn(HistoryMismatch):
-    """The end of the sleep with this ID was only tried, and has led to another operation."""
+    """The end of the sleep with this ID was only tried, and has led to what no cancel stops."""
 
 
 class Beliefs:

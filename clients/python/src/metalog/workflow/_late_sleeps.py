@@ -1,7 +1,8 @@
 """A plain sleep that runs out while the interruption waits for a step may pace that step, or be its deadline.
 
-So its end is tried. If another operation follows at once, the sleep was on the way to that, and must be
-interrupted as if no step were unfinished. That operation never begins, and the round is replayed.
+So its end is tried. If an operation follows at once that the interruption wouldn't stop, the sleep was on the
+way to that, and must be interrupted as if no step were unfinished. Nothing of that turn begins, the workflow
+is given nothing more, and the round is replayed.
 """
 
 from collections.abc import Collection
@@ -26,6 +27,7 @@ class LateSleeps:
         self._interrupted = 0  # Of those that have led on in an earlier replay.
         self._ending: Operation | None = None
         self._tried: Operation | None = None  # Its end has begun this turn.
+        self._followers: list[Operation] = []  # They have begun in that turn.
         self._led_on: LedOn | None = None
 
     def ends(self, operation: Operation, seq: int) -> bool:
@@ -42,11 +44,22 @@ class LateSleeps:
         return True
 
     def note_given(self, operation: Operation) -> None:
-        self._tried = operation if operation is self._ending else None
+        self._tried, self._followers = operation if operation is self._ending else None, []
 
-    def note_begun(self) -> None:
-        if self._tried and not self._led_on and self._beliefs.hold("sleeps are tried"):
+    def note_begun(self, operation: Operation) -> list[Operation]:
+        """If it makes a sleep lead on, this gives the others that have followed that."""
+        if not self._tried or self._led_on:
+            return []
+        if self._would_be_stopped(operation):
+            self._followers.append(operation)
+        elif self._beliefs.hold("sleeps are tried"):
             self._led_on = LedOn(self._tried.id)
+            return self._followers
+        return []
+
+    def withholds(self, operation: Operation) -> bool:
+        """Whether its outcome is to be kept from a replay that has been taken back."""
+        return self._led_on is not None and not operation.in_step
 
     def have_led_on(self) -> bool:
         """True while this run's calls are under way, which a replay would repeat. Then it raises."""
@@ -59,6 +72,14 @@ class LateSleeps:
     def check(self) -> None:
         if self._led_on:
             raise self._led_on
+
+    def _would_be_stopped(self, operation: Operation) -> bool:
+        """A wait isn't if its signal has preceded the cancel."""
+        if isinstance(operation, Recorded):
+            return bool(operation.cancellable)
+        position = operation.position()
+        is_in_time = position and not self._interruption.is_due_before(position)
+        return operation.cancellable is not False and not is_in_time
 
     def _is_beside_work(self, sleep: Sleep, seq: int) -> bool:
         """A step that is still to be made counts too, since a run's end, a crash or a limit can put its claim
