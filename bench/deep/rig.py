@@ -33,6 +33,7 @@ LOGGED_BYTES = 320
 STEPS_FOR_A_SHIPMENT = 32
 # and the retention keeps this share of those.
 KEPT_SHARE = 0.8
+KEPT_BYTES_FOR_A_SHIPMENT = int(STEPS_FOR_A_SHIPMENT * KEPT_SHARE * LOGGED_BYTES)
 
 
 @dataclass
@@ -45,6 +46,8 @@ class Setup:
     live_for_a_loop: int
     seed: int
     tls: bool = False
+    kept_bytes_for_a_shipment: int = KEPT_BYTES_FOR_A_SHIPMENT
+    cold_after: int | None = None
 
 
 class WrongAnswer(Exception):
@@ -61,7 +64,7 @@ class Rig:
         self.loops = sum(node["loops"] for node in self.storage)
         self.seeds = itertools.count(setup.seed * 1000)
         # A shipment is cold when even all the loops' caches together couldn't hold what came after its use.
-        cold_after = min(self.loops * RECORD_CACHE_BYTES // LOGGED_BYTES, live)
+        cold_after = setup.cold_after or min(self.loops * RECORD_CACHE_BYTES // LOGGED_BYTES, live)
         self.command = [str(setup.generator), "bench", "--dir", str(cluster.folder), "--json"]
         self.command += ["--shipments", str(cluster.folder / "shipments"), "--live", str(live)]
         self.command += ["--cold-after", str(cold_after), *shlex.split(setup.bench_flags)]
@@ -136,11 +139,11 @@ def add_secret(cluster: Cluster) -> None:
     cluster.run("up")
 
 
-def scaled_settings(live: int) -> list[str]:
+def scaled_settings(live: int, kept_bytes_for_a_shipment: int = KEPT_BYTES_FOR_A_SHIPMENT) -> list[str]:
     settings = {f"storage.{name}": f"{mib}MiB" for name, mib in RECORD_CACHES_MIB.items()} | {
         "storage.index_cache": f"{INDEX_CACHE_MIB}MiB",
         "storage.index_postings": INDEX_POSTINGS,
-        "retention.size": f"{int(live * STEPS_FOR_A_SHIPMENT * KEPT_SHARE) * LOGGED_BYTES // 1024}KiB",
+        "retention.size": f"{live * kept_bytes_for_a_shipment // 1024}KiB",
         "retention.ids": "5s",
     }
     return [f"--set={name}={value}" for name, value in settings.items()]
@@ -151,7 +154,7 @@ def scaled_cluster(setup: Setup) -> Iterator[Rig]:
     # The log must grow with the loops, and only a cluster can tell how many the flags give.
     with fresh_cluster(setup.servers, setup.data, setup.up_flags) as trial:
         live = setup.live_for_a_loop * max(node["loops"] for node in storage_nodes(trial))
-    scaled = " ".join(scaled_settings(live))
+    scaled = " ".join(scaled_settings(live, setup.kept_bytes_for_a_shipment))
     with fresh_cluster(setup.servers, setup.data, f"{scaled} {setup.up_flags}") as cluster:
         if setup.tls:
             add_secret(cluster)
