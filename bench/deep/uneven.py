@@ -59,7 +59,7 @@ def show(name: str, report: Report) -> None:
 
 def age(rig: Rig) -> None:
     steps = rig.live * STEPS_FOR_A_SHIPMENT
-    report = rig.timed_bench(f"--functions {rig.live // 4} age --steps {steps}")
+    report = rig.timed_bench(f"--functions {rig.live // 2} age --steps {steps}")
     if report["errors"]:
         raise RuntimeError(f"the ageing failed: {report['first_error']}")
     rig.cluster.run(f"trim --before {int(steps * (1 - KEPT_SHARE))}")

@@ -14,6 +14,7 @@ ClusterOptions options_for(uint64_t seed) {
           .pages = {.memory_bytes = seed % 3 * 8 * kKiB + 1,
                     .head_bytes = 600,
                     .stripe_bytes = 32 * kKiB,
+                    .most_bytes = seed % 4 == 3 ? 512 * kKiB : UINT64_MAX,
                     .write_delay = 5ms,
                     .checks_every_answer = true}};
 }
@@ -29,7 +30,8 @@ class PagesUnderAnyCalls : public Story, public testing::WithParamInterface<uint
     for (Tag& one : tags) one.name = text("flow", ++names);
   }
 
-  Tag& any_tag() { return tags[random.below(tags.size())]; }
+  // The first few grow long.
+  Tag& any_tag() { return tags[random.below(1 + random.below(tags.size()))]; }
   // Mostly a late one.
   SeqNum near_a_record(const Tag& of) {
     const SeqNum seq = of.seqs[of.seqs.size() - 1 - random.below(1 + random.below(of.seqs.size()))];
@@ -38,7 +40,7 @@ class PagesUnderAnyCalls : public Story, public testing::WithParamInterface<uint
 
   void append_to(Tag& to) {
     using enum wire::HoldChange;
-    AppendOptions options{.data = std::string(random.chance(0.005) ? 20 * kKiB : random.below(400), 'd')};
+    AppendOptions options{.data = std::string(random.chance(0.02) ? 20 * kKiB : random.below(400), 'd')};
     if (random.chance(0.08)) options.also = {any_tag().name};
     if (random.chance(0.3)) options.if_last = to.seqs.back();
     if (random.chance(to.seqs.size() == 1 ? 0.7 : 0.03))
@@ -53,7 +55,7 @@ class PagesUnderAnyCalls : public Story, public testing::WithParamInterface<uint
     Read read{.tag = of.name, .backward = random.chance(0.4)};
     if (random.chance(0.6)) read.after = near_a_record(of);
     if (random.chance(0.15)) read.upto = std::max(read.after, near_a_record(of));
-    if (random.chance(0.4)) read.limit = static_cast<uint32_t>(1 + random.below(4));
+    if (random.chance(0.4)) read.limit = static_cast<uint32_t>(1 + random.below(random.chance(0.7) ? 4 : 40));
     start(read);
   }
 

@@ -29,6 +29,13 @@ class TagPages : public Story {
     const std::string id = text("step", seqs[index].size());
     seqs[index].push_back(append(flow(index), id, {.data = std::string(200, 'd'), .hold = hold}));
   }
+  void burst(size_t index, size_t count, size_t data_bytes = 0) {
+    const AppendOptions options{.data = std::string(data_bytes, 'd')};
+    for (size_t i = 1; i < count; ++i)
+      engine(0).start(append_of(flow(index), text("burst", ++bursts), options));
+    append_many(flow(index), 1);
+    cluster.run_for(10ms);
+  }
   void let_memory_go() {
     append_many("filler", 10, 4 * kKiB);
     cluster.run_for(1s);
@@ -54,6 +61,7 @@ class TagPages : public Story {
   uint64_t disk_reads_to_replay(size_t index) { return disk_reads_of({.tag = flow(index)}, seqs[index]); }
 
   std::array<std::vector<SeqNum>, kWorkflows> seqs;
+  size_t bursts = 0;
 };
 
 TEST_F(TagPages, GiveAStepOneReadAndAResumeAtMostFour) {
@@ -69,6 +77,75 @@ TEST_F(TagPages, ServeWorkflowsThatHaveOutlivedTheRetention) {
   for (size_t i = 0; i < kWorkflows / 2; ++i) EXPECT_LE(disk_reads_to_replay(i), 4);
   for (size_t i = kWorkflows / 2; i < kWorkflows; ++i)
     EXPECT_LE(disk_reads_of({.tag = flow(i), .after = seqs[i][18]}, {seqs[i].back()}), 1);
+}
+
+// The first workflow's history, of over 600 KiB, is longer than an answer, and than the memory for pages.
+class LongTagPages : public TagPages {
+ protected:
+  static constexpr size_t kRecords = 600;
+  static constexpr size_t kRecordBytes = 1100;
+  // The log has over five times as many, since it has a filler between any two.
+  static constexpr uint64_t kFewBytes = 2 * kRecords * kRecordBytes;
+
+  void run_long_workflow(wire::HoldChange first, size_t large_every = SIZE_MAX) {
+    for (size_t i = 1; i <= kRecords; ++i) {
+      const AppendOptions options{.data = std::string(i % large_every == 0 ? 20 * kKiB : kRecordBytes, 'd'),
+                                  .hold = i == 1 ? first : kNone};
+      seqs[0].push_back(append(flow(0), text("step", i), options));
+      append_many("filler", 1, 4 * kKiB);
+    }
+    let_memory_go();
+  }
+
+  // As an SDK does, in several calls that share a snapshot.
+  uint64_t bytes_read_to_replay(bool backward = false) {
+    const uint64_t before = cluster.primary(0).disk().counts().read_bytes;
+    std::vector<SeqNum> found;
+    Read read{.tag = flow(0), .upto = seqs[0].back(), .limit = 250, .backward = backward};
+    while (found.size() < seqs[0].size()) {
+      const std::vector<SeqNum> some = engine(1).call(read).seqs();
+      if (some.empty()) break;
+      found.insert(found.end(), some.begin(), some.end());
+      backward ? void(read.upto = some.back() - 1) : void(read.after = some.back());
+    }
+    if (backward) std::ranges::reverse(found);
+    EXPECT_EQ(found, seqs[0]);
+    const uint64_t read_bytes = cluster.primary(0).disk().counts().read_bytes - before;
+    let_memory_go();
+    return read_bytes;
+  }
+};
+
+TEST_F(LongTagPages, MakeTheSecondReplayCheap) {
+  run_long_workflow(kNone);
+  EXPECT_GT(bytes_read_to_replay(), 2 * kFewBytes);
+  EXPECT_LE(bytes_read_to_replay(), kFewBytes);
+}
+
+TEST_F(LongTagPages, DoSoGoingBackwardToo) {
+  run_long_workflow(kNone);
+  EXPECT_GT(bytes_read_to_replay(true), 2 * kFewBytes);
+  EXPECT_LE(bytes_read_to_replay(true), kFewBytes);
+}
+
+TEST_F(LongTagPages, GrowFromTheNewestRecordPastLargeOnes) {
+  run_long_workflow(kHold, 150);
+  trim(seqs[0][10]);
+  disk_reads_of({.tag = flow(0), .limit = 1, .backward = true}, {seqs[0].back()});
+  bytes_read_to_replay();
+  EXPECT_LE(bytes_read_to_replay(), kFewBytes + 4 * (40 * kKiB));
+}
+
+TEST_F(LongTagPages, KeepWhatTheyHaveWhenTheyFallFarBehind) {
+  run_long_workflow(kNone);
+  bytes_read_to_replay();
+  const double begun = metric("storage_pages_begun_total");
+  burst(0, 300);
+  let_memory_go();
+  std::ranges::copy(engine(1).read(flow(0), seqs[0].back()).seqs(), std::back_inserter(seqs[0]));
+  ASSERT_EQ(seqs[0].size(), kRecords + 300);
+  EXPECT_LE(bytes_read_to_replay(), kFewBytes);
+  EXPECT_EQ(metric("storage_pages_begun_total"), begun);
 }
 
 TEST_F(TagPages, ComeToAnUnheldTagWithItsFirstColdRead) {
@@ -224,7 +301,7 @@ TEST_F(TagPages, CostNothingForAWorkflowThatEndsInMemory) {
 TEST_F(TagPages, LetGoOfATagThatIsOnlyAppendedTo) {
   run_workflows(1);
   ASSERT_EQ(metric("storage_pages"), kWorkflows);
-  append_many(flow(0), 300);
+  for (size_t round = 0; round < 100; ++round) burst(0, 100, 200);
   cluster.run_for(1s);
   EXPECT_EQ(metric("storage_pages"), kWorkflows - 1);
 }

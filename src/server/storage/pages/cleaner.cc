@@ -35,6 +35,7 @@ void Cleaner::choose_files() {
     for (const PageFile& file : files) {
       if (file.stream != stream || left <= goal) continue;
       going_.insert(file.number);
+      if (stream == PageStream::kLasting) newest_lasting_ = file.number;
       left -= file.size_bytes;
     }
   }
@@ -46,6 +47,7 @@ void Cleaner::poll(std::vector<uint64_t>& keys) {
     for (const uint32_t file : std::exchange(going_, {})) store.retire_file(shard_, file);
     if (context_.env.now < choose_at_) return;
     choose_at_ = context_.env.now + kChoosingInterval;
+    newest_lasting_ = 0;
     choose_files();
     if (going_.empty()) return;
     cursor_ = 0;
@@ -53,7 +55,8 @@ void Cleaner::poll(std::vector<uint64_t>& keys) {
   for (size_t steps = 0; cursor_ && steps < kSlotsInATurn && keys.size() < kEnoughKeys; ++steps) {
     cursor_ = store.scan(shard_, *cursor_, [&](uint64_t key, const PageSlot& slot) {
       ++steps;
-      if (is_going(slot.head.file) || is_going(slot.oldest_chunk_file)) keys.push_back(key);
+      const bool has_going_chunk = slot.oldest_chunk_file != 0 && slot.oldest_chunk_file <= newest_lasting_;
+      if (has_going_chunk || going_.contains(slot.head.file)) keys.push_back(key);
     });
     if (cursor_ == 0) cursor_.reset();
   }

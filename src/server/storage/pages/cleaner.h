@@ -14,7 +14,8 @@ class Cleaner {
 
   // Adds the keys of a few such pages. Call it again only once they have been seen to.
   void poll(std::vector<uint64_t>& keys);
-  bool is_going(uint32_t file) const { return going_.contains(file); }
+  // The chunks in files up to this one must be written again.
+  uint32_t newest_lasting() const { return newest_lasting_; }
 
  private:
   void choose_files();
@@ -22,6 +23,7 @@ class Cleaner {
   Context& context_;
   const ShardId shard_;
   boost::container::flat_set<uint32_t> going_;
+  uint32_t newest_lasting_ = 0;
   std::optional<uint64_t> cursor_;  // While it walks.
   Time choose_at_;
 };

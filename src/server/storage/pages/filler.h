@@ -17,11 +17,19 @@ class Filler {
   // The same for every tag without an open link.
   bool knows_all() const;
 
-  // Brings a page that is behind up to date, unless it lacks over `most` records. If it can never be filled,
-  // it is dropped, and `cached` becomes null.
+  // Brings a page that is behind up to date, unless it lacks over `most` records. One that lacks very
+  // many gets a gap. If it can never be filled, it is dropped, and `cached` becomes null.
   Lookup fill(CachedPage*& cached, size_t most, Loads loads, Answerer& answerer);
   // Whether the last fill or birth waits for more records than it was allowed to load.
   bool lacks_records() const { return lacks_records_; }
+  // Fetches from the page's gap at `index` what `wanted` asks for, and gives that to the page. Nothing if
+  // only the general path can answer.
+  std::optional<Lookup> mend(CachedPage& cached, size_t index, const wire::Fetch& wanted, Loads loads,
+                             Answerer& answerer);
+  // Gives the page a gap for all that it lacks.
+  void skip(CachedPage& cached) {
+    shelf_.skip_to(cached, std::max(replica_log_.through(), cached.page.facts.cut));
+  }
   // Afterwards the page says whether its tag is held.
   Lookup find_hold(CachedPage& cached);
   // Begins a held tag's page, unless its records have left memory.

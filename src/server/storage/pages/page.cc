@@ -7,7 +7,6 @@ namespace metalog::storage {
 bool Page::assign(const PageHead& head, std::string buffer) {
   facts = head.facts;
   chunks_.assign(head.chunks.begin(), head.chunks.end());
-  missing_ = chunks_.size();
   items_ = std::move(buffer.assign(head.items));
   return find_places();
 }
@@ -15,12 +14,12 @@ bool Page::assign(const PageHead& head, std::string buffer) {
 void Page::get_head(PageHead& head) const {
   head.facts = facts;
   head.chunks.assign(chunks_.begin(), chunks_.end());
-  head.items = items(first_unchunked(), count());
+  head.items = items_;
 }
 
 bool Page::find_places() {
   places_.clear();
-  SeqNum previous = missing_ > 0 ? chunks_[missing_ - 1].last : SeqNum();
+  SeqNum previous = chunks_.empty() ? SeqNum() : chunks_.back().last;
   Item item;
   for (Bytes rest = items_; !rest.empty(); previous = item.seq) {
     const auto offset = static_cast<uint32_t>(items_.size() - rest.size());
@@ -48,39 +47,64 @@ void Page::add(SeqNum seq, uint64_t time_ms, Bytes record) {
   facts.cut = seq;
 }
 
-void Page::restart_after(SeqNum seq) {
-  CHECK(seq >= facts.cut);
-  chunks_.clear();
-  missing_ = 0;
-  items_.clear();
-  places_.clear();
-  facts.begin_after_record(facts.cut = seq);
+std::string Page::move_to(std::string buffer, size_t first) {
+  const auto skipped_bytes = static_cast<uint32_t>(offset(first));
+  places_.erase(places_.begin(), places_.begin() + static_cast<ptrdiff_t>(first));
+  for (Place& place : places_) place.offset -= skipped_bytes;
+  if (first > 0) places_.shrink_to_fit();
+  return std::exchange(items_, std::move(buffer.assign(items_, skipped_bytes)));
 }
 
-uint32_t Page::chunk_bytes() const {
-  uint32_t sum = 0;
-  for (const PageChunk& chunk : chunks_) sum += chunk.address.size_bytes;
-  return sum;
-}
-
-std::span<const PageChunk> Page::missing_after(SeqNum seq) const {
-  const auto missing = chunks().first(missing_);
-  return {std::ranges::upper_bound(missing, seq, {}, &PageChunk::last), missing.end()};
-}
-
-bool Page::add_missing(std::string& items, size_t chunks) {
-  CHECK(chunks <= missing_);
-  missing_ -= chunks;
-  items_.swap(items.append(items_));
-  return find_places();
-}
-
-void Page::drop_oldest_chunk() {
-  if (chunks_.front().last > facts.from) facts.begin_after_record(chunks_.front().last);
-  chunks_.erase(chunks_.begin());
-  if (missing_ > 0) return void(--missing_);
-  items_.erase(0, offset(first_after(facts.from)));
+void Page::prepend(Bytes items) {
+  items_.insert(0, items);
   CHECK(find_places());
+}
+
+size_t Page::first_chunk_after(SeqNum seq) const {
+  return std::ranges::upper_bound(chunks_, std::max(seq, facts.from), {}, &PageChunk::last) - chunks_.begin();
+}
+
+void Page::replace_chunks(size_t begin, size_t end, std::span<const PageChunk> others) {
+  const auto at = [&](size_t index) { return chunks_.begin() + static_cast<ptrdiff_t>(index); };
+  chunks_.insert(chunks_.erase(at(begin), at(end)), others.begin(), others.end());
+}
+
+void Page::extend_down(SeqNum from) {
+  CHECK(from < facts.from);
+  move_to({}, first_after(facts.from));
+  replace_chunks(0, first_chunk_after({}), {{PageChunk{facts.from, {}}}});
+  facts.from = from;
+  facts.from_is_record = false;
+}
+
+void Page::extend_up(SeqNum cut) {
+  CHECK(count() == 0 && cut >= facts.cut);
+  if (cut == facts.cut) return;
+  if (!chunks_.empty() && chunks_.back().is_unknown()) chunks_.pop_back();
+  chunks_.push_back({facts.cut = cut, {}});
+}
+
+void Page::shorten(SeqNum kept_from, size_t most) {
+  size_t count = 0;
+  for (; count < chunks_.size(); ++count) {
+    const PageChunk& chunk = chunks_[count];
+    if (chunk.last <= facts.from) continue;
+    if (chunk.last >= kept_from && chunks_.size() - count <= most) break;
+    facts.from = chunk.last;
+    facts.from_is_record = !chunk.is_unknown();
+  }
+  replace_chunks(0, count, {});
+}
+
+PageSlot Page::slot_at(PageAddress head) const {
+  PageSlot slot{.head = head};
+  for (const PageChunk& chunk : chunks_) {
+    if (chunk.is_gap()) continue;
+    slot.chunk_bytes += chunk.address.size_bytes;
+    if (slot.oldest_chunk_file == 0 || chunk.address.file < slot.oldest_chunk_file)
+      slot.oldest_chunk_file = chunk.address.file;
+  }
+  return slot;
 }
 
 }  // namespace metalog::storage

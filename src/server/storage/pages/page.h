@@ -1,5 +1,5 @@
-// One tag's page, as it is in memory. On disk it is a *head* with the newest records, which lists *chunks*
-// with the older ones.
+// One tag's page, as it is in memory: a *head* with the newest records, which lists *chunks* with the older
+// ones.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -24,7 +24,8 @@ struct PageFacts {
   }
 
   TagKey tag;
-  // The page has all the tag's records in (from, cut] that weren't forgotten, and none past `cut`.
+  // But for its gaps, the page has all the tag's records in (from, cut] that weren't forgotten. It has none
+  // past `cut`.
   SeqNum from;
   SeqNum cut;
   // As in Hold. Zero unless the tag is known to be held.
@@ -35,9 +36,19 @@ struct PageFacts {
   bool is_idle = false;         // It has given none since it was last cleaned.
 };
 
-// Its content is items, as an answer has them.
+// It stands for the tag's records after those of the chunk before, up to `last`. Its content is items, as an
+// answer has them. A *gap* has no file, so only the log has its records.
 struct PageChunk {
-  SeqNum last;
+  static PageChunk of_one_record(SeqNum seq, size_t size_bytes) {
+    return {seq, {.size_bytes = static_cast<uint32_t>(size_bytes)}};
+  }
+  bool operator==(const PageChunk&) const = default;
+  bool is_gap() const { return address.file == 0; }
+  bool is_unknown() const { return is_gap() && address.size_bytes == 0; }
+  // A gap that stays, since its record is too large to be worth a copy.
+  bool is_one_record() const { return is_gap() && address.size_bytes > 0; }
+
+  SeqNum last;  // A record's, unless it is a gap.
   PageAddress address;
 };
 
@@ -52,39 +63,40 @@ class Page {
   // False if the items are malformed, or don't rise. They are copied into `buffer`.
   [[nodiscard]] bool assign(const PageHead& head, std::string buffer);
   std::string take_buffer() && { return std::move(items_); }
-  // Of the records that no chunk has.
   void get_head(PageHead& head) const;
 
-  // These go by the records that are in memory, which are the newest.
+  // These go by the records that no chunk stands for.
   size_t count() const { return places_.size(); }
   SeqNum seq(size_t index) const { return places_[index].seq; }
   size_t first_after(SeqNum seq) const;
   Bytes items(size_t begin, size_t end) const {
     return Bytes(items_).substr(offset(begin), offset(end) - offset(begin));
   }
-  size_t first_unchunked() const { return chunks_.empty() ? 0 : first_after(chunks_.back().last); }
   size_t memory_bytes() const;
 
-  // Moves its records to the buffer, and gives back the one that had them.
-  std::string move_to(std::string buffer) { return std::exchange(items_, std::move(buffer.assign(items_))); }
+  // Moves its records from `first` on to the buffer, and gives back the one that had them all.
+  std::string move_to(std::string buffer, size_t first = 0);
   size_t spare_bytes() const { return items_.capacity() - items_.size(); }
   // It must be the newest.
   void add(SeqNum seq, uint64_t time_ms, Bytes record);
-  // Gives up all records, so that the page begins after this number.
-  void restart_after(SeqNum seq);
+  // They must be all that lie between its chunks and its records.
+  void prepend(Bytes items);
 
   std::span<const PageChunk> chunks() const { return {chunks_.data(), chunks_.size()}; }
-  uint32_t chunk_bytes() const;
-  // The chunks that aren't in memory, and that have records past this number.
-  std::span<const PageChunk> missing_after(SeqNum seq) const;
-  // Takes the content of the last so many that are missing. False as for `assign`. It leaves
-  // its old buffer in `items`.
-  [[nodiscard]] bool add_missing(std::string& items, size_t chunks);
-  // It has the oldest records that had no chunk.
-  void add_chunk(const PageChunk& chunk) { chunks_.push_back(chunk); }
-  // The chunks that are in memory will be written again, together with the head's records.
-  void unchunk() { chunks_.resize(missing_); }
-  void drop_oldest_chunk();
+  // Its range begins after this. One past the last stands for the head's own records.
+  SeqNum chunk_from(size_t index) const {
+    return index == 0 ? facts.from : std::max(facts.from, chunks_[index - 1].last);
+  }
+  // It passes over those that lie below `from`.
+  size_t first_chunk_after(SeqNum seq) const;
+  void replace_chunks(size_t begin, size_t end, std::span<const PageChunk> others);
+  // These put a gap before or after all that it has. The second needs a head without records.
+  void extend_down(SeqNum from);
+  void extend_up(SeqNum cut);
+  // Gives up the chunks that lie below `from` or `kept_from`, and the oldest of any beyond `most`.
+  void shorten(SeqNum kept_from, size_t most);
+  // For a slot of the table.
+  PageSlot slot_at(PageAddress head) const;
 
   PageFacts facts;
 
@@ -98,7 +110,6 @@ class Page {
   [[nodiscard]] bool find_places();
 
   boost::container::small_vector<PageChunk, 4> chunks_;
-  size_t missing_ = 0;  // The first so many chunks aren't in memory.
   std::string items_;
   boost::container::small_vector<Place, 10> places_;
 };
