@@ -874,3 +874,6 @@ A model that wrote none of these changes read them, and ran nothing.
 | `docs/promises.md` | A command's outcome may now be unknown, and one that wasn't confirmed may vanish. Before, such a command was confirmed, and could vanish all the same. |
 
 `upgrade_faults.py` waited for a new cluster version, so it failed for a release that brings none. With `--same-version` it leaves out the finalizing, and fails if an upgrade is pending. Without that flag, as in CI, it checks what it did. From 0.6.0 it then passed once with workflows and once without.
+
+## Repeats that waited for each other
+With 2 s for each write, seed 7200161 had eight appends refused as `overloaded`. The scene repeated them one after another, at about 7 s each, under one deadline of 60 s, so the last four were never repeated at all. It now repeats them side by side, with the same deadline. That seed passes with only this change.

@@ -102,13 +102,17 @@ void slow_down_storage(SimCluster& cluster, Duration latency, bool restarts_sequ
   if (restarts_sequencers) {
     for (const Node* node : cluster.nodes(Role::kSequencer)) node->restart();
   }
-  for (const auto& [append, call] : calls) {
-    Answer answer = cluster.engine(0).await(call);
-    for (; answer.error == wire::ErrorCode::kOverloaded && cluster.world().now() < deadline;
-         cluster.run_for(100ms))
-      answer = cluster.engine(0).call(append, 60s);
-    if (!answer.ok() && answer.error != wire::ErrorCode::kTrimmed)
-      cluster.evidence().problem("slow disks on storage stop an append: ", answer);
+  // The refused ones are repeated side by side, since they share the deadline.
+  while (!calls.empty()) {
+    for (const auto& [append, call] : std::exchange(calls, {})) {
+      const Answer answer = cluster.engine(0).await(call);
+      if (answer.error == wire::ErrorCode::kOverloaded && cluster.world().now() < deadline) {
+        cluster.run_for(100ms);
+        calls.emplace_back(append, cluster.engine(0).start(append, 60s));
+      } else if (!answer.ok() && answer.error != wire::ErrorCode::kTrimmed) {
+        cluster.evidence().problem("slow disks on storage stop an append: ", answer);
+      }
+    }
   }
 }
 
