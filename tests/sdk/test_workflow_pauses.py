@@ -130,7 +130,8 @@ class Pauses(Stories):
 
     @story()
     def test_a_headers_value_gives_its_pause_or_else_a_minute(self, prefix):
-        for n, (header, seconds) in enumerate({" 120": 120, None: 60, "": 60, "soon 5": 60}.items()):
+        headers = {" 120": 120, None: 60, "": 60, "1e308": 60, "1e20": 60, "soon 5": 60}
+        for n, (header, seconds) in enumerate(headers.items()):
             self.begin_with(id := f"{prefix}/{n}", "patient", {"after": header}, fails=["book"])
             self.assertEqual(self.pauses(id), [seconds], header)
         self.assertIn("'soon 5' names no time", workflow.show(self.client, id).error)
