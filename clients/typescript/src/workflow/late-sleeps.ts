@@ -46,10 +46,13 @@ export class LateSleeps {
     this.#followers = [];
   }
 
-  /** If it makes a sleep lead on, this gives the others that have followed that. */
-  noteBegun(operation: Operation): Operation[] {
+  /**
+   * If it makes a sleep lead on, this gives the others that have followed that. Undefined stands for a patch,
+   * whose answer would depend on how far the history has gone without that end.
+   */
+  noteBegun(operation: Operation | undefined): Operation[] {
     if (!this.#tried || this.#ledOn) return [];
-    if (this.#wouldBeStopped(operation)) {
+    if (operation && this.#wouldBeStopped(operation)) {
       this.#followers.push(operation);
     } else if (this.beliefs.hold("sleeps are tried")) {
       this.#ledOn = new LedOn(this.#tried.id);

@@ -46,11 +46,12 @@ class LateSleeps:
     def note_given(self, operation: Operation) -> None:
         self._tried, self._followers = operation if operation is self._ending else None, []
 
-    def note_begun(self, operation: Operation) -> list[Operation]:
-        """If it makes a sleep lead on, this gives the others that have followed that."""
+    def note_begun(self, operation: Operation | None) -> list[Operation]:
+        """If it makes a sleep lead on, this gives the others that have followed that. None stands for a
+        patch, whose answer would depend on how far the history has gone without that end."""
         if not self._tried or self._led_on:
             return []
-        if self._would_be_stopped(operation):
+        if operation and self._would_be_stopped(operation):
             self._followers.append(operation)
         elif self._beliefs.hold("sleeps are tried"):
             self._led_on = LedOn(self._tried.id)
