@@ -861,6 +861,18 @@ A model that wrote none of these changes read them.
 Four runs of the recorder with restores and a continuous backup had no breach. The three that were traced never met that refusal, since the recorder restores the later point first, and two of them restored no point of the continuous backup at all.
 A fifth run took the earlier point first, to force the refusal. The recorder found the point in its text, and restored it. That run then reported breaches. The point lay in the history that the first restore had begun, which the judge takes for the original one, so they are probably false (reasoned). So the branch works, but no run has yet judged a point through it.
 
+## The recorder's points
+A tester who wrote none of the product made these changes. Nobody else has checked them.
+
+| the recorder | now |
+| --- | --- |
+| It passed with no point restored, if the one that it drew had expired. | It draws among the whole points, and fails if there is none. The restored clusters expire nothing. |
+| It accepted a refusal for erasures, or for an abandoned history, after any earlier restore. | It accepts only the second, for a point that is abandoned, and restores the point that the refusal names. |
+| It always went back, with `--upto`, and never compared the point with what it had asked for. | It goes either way, with `--upto`, `--at` or `--point`, and compares. The log must be of no later time than the point. |
+| It passed with no single backup restored, if the faults had let none end. | It takes one afterwards. |
+
+It could also restore a point of the history that its own first restore had begun, and judge that as the original. It no longer does, and the points of abandoned histories have shown no breach.
+
 ## The watchdog of simulated tests
 CI runs the sanitized simulated tests at idle priority, beside the other suites. On a busy machine five of them were ended after 1,800 s, since they had had next to no processor. On a quiet one they all passed, and the longest took 1,087 s. So `ctest` now waits for 3,600 s. They read no real clock, and their seeds, faults and simulated limits are unchanged. A model that didn't write the change has read it, and found nothing else in it.
 

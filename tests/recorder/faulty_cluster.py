@@ -440,7 +440,8 @@ def restore(c, rng, note):
         done.returncode and note(op="problem", promise="P17", text="a restore failed: " + done.stderr[-400:])
         note(op="restore.said", text=done.stdout)
         if tail := re.search(r"record (\d+)", done.stdout):
-            c.restored.append((int(tail[1]), c.newest_life()))
+            lives = [int(path.rpartition("-")[2]) for path in glob.glob(c.dir + "/bucket/life-*")]
+            c.restored.append((int(tail[1]), max(lives, default=0)))
         [shutil.rmtree(path) for path in glob.glob(c.dir + "/*/data/replaced-*")]
         [sh("sync", "-f", n.disk) for n in c.nodes if n.layers]
     note(kind="restored", since=since, said=[done.returncode, (done.stdout + done.stderr)[-300:]])

@@ -35,6 +35,7 @@ import standby
 import workflow_calls
 from log_calls import Caller
 from model import lines_of
+from points import Points, Wrong
 
 # The least memory that the settings allow, so that all but the newest records are read from the disk.
 COLD = {
@@ -291,6 +292,16 @@ def back_up(c, rng, note, end, made):
         time.sleep(rng.choice([0.2, 1, 3]))
 
 
+def back_up_in_peace(c, made):
+    """For a run whose faults have let no backup end, and which would otherwise restore none."""
+    t0 = time.monotonic()
+    words = [faulty_cluster.BIN, "backup", c.dir + "/backup", "--config", c.config, "--timeout", "120"]
+    if (done := subprocess.run(words, capture_output=True, text=True)).returncode:
+        return [("P18", "a healthy cluster can't be backed up: " + done.stderr[-300:])]
+    made.append((c.dir + "/backup", t0, time.monotonic()))
+    return []
+
+
 def search_standby(c, site, note):
     if (done := site.catch_up(60)).returncode:
         return [("P37", "the standby doesn't catch up: " + done.stderr[-300:])]
@@ -304,7 +315,8 @@ def search_standby(c, site, note):
 def restore_points(c, seed, shared, first, rng, note, site):
     """Searches the continuous backup for erased data, forces a promotion, and restores two points."""
     c.healthy(60)  # The clean-up leaves a node stopped.
-    tail, end = first.sdk.append("last", b"").seq, time.monotonic() + 60
+    first.sdk.append("last", b"")
+    end = time.monotonic() + 60
     if (done := c.cli("erase", "last", "--wait", timeout=60)).returncode:
         return [("HEAL", "an erasure doesn't reach the backup: " + done.stderr[-300:])]
     # No sweep reaches the lives from before a restore.
@@ -313,35 +325,22 @@ def restore_points(c, seed, shared, first, rng, note, site):
         time.sleep(0.5)
     note(op="search", where="backup", final=True, found=found)
     ended, problems = time.monotonic(), []
+    points = Points(c, rng, lambda promise: first.write(op="met", promise=promise, t1=0))
+    c.tables["backup"] |= {"keep": "24h", "sweep": "24h"}  # So that the restored clusters expire no point.
     if site:
         if (done := site.catch_up(60)).returncode:
             return [("P37", "the standby doesn't catch up: " + done.stderr[-300:])]
-        problems = restore(c, seed, shared, first, [], 0, ended, site=site)
+        problems = restore(c, seed, shared, first, [], 0, ended, site=site, points=points)
         problems or first.write(op="met", promise="P38 (forced)", t1=0)
-    late = [tail - rng.randrange(20)] * bool(c.shape["keep"])
-    for upto in [*late, rng.randint(tail // 2, tail - 20), rng.randint(tail // 4, tail // 2)][:2]:
-        words = [c.dir + "/bucket", "--upto", str(upto)]
-        check = subprocess.run(
-            [faulty_cluster.BIN, "restore", *words, "--check"], capture_output=True, text=True
-        )
-        if problems or "no whole point that is so early" in check.stderr:
-            break
+    for _ in range(2):
         # On new hosts only the backup knows of the erasures, and the fences go by the clock.
-        problems = restore(c, seed, shared, first, words, 0, ended, on_new_hosts=not c.shape["clocks"])
+        problems = problems or restore(
+            c, seed, shared, first, [], 0, ended, on_new_hosts=not c.shape["clocks"], points=points
+        )
     return problems
 
 
-def is_rightly_refused(c, upto, done):
-    """Only a point that followed a restored backup in that backup's own life may be refused."""
-    if "has been abandoned comes closer" in done.stderr:
-        return any(tail < upto for tail, _ in c.restored)
-    life = re.search(r"This is point (\d+)", done.stdout)
-    return "Tags were erased after" in done.stderr and any(
-        tail <= upto and (not life or int(life[1]) <= its_life) for tail, its_life in c.restored
-    )
-
-
-def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None):
+def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None, points=None):
     """Restores a backup, or promotes a standby. What is read then is judged as if it had been read during
     that backup.
     """
@@ -349,6 +348,14 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None
     seen = witness.tail()
     [shutil.rmtree(path) for path in glob.glob(c.dir + "/*/data/replaced-*")]
     [node.stop() for node in c.nodes]
+    tail = None
+    try:
+        points and points.draw()
+        if points and not site:
+            source, tail, latest = points.choose()
+            made[1] = min(made[1], latest)
+    except Wrong as wrong:
+        return [("P32/P33", str(wrong))]
     [shutil.rmtree(node.data) for node in c.of("storage", "sequencer") if on_new_hosts]
     c.tables["retention"] = {"ids": "1h"}  # So that it deletes nothing more.
     c.write_config()
@@ -357,14 +364,6 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None
     words = [faulty_cluster.BIN, "restore", *source, "--config", c.config, *(f"--name={it}" for it in names)]
     words += ["--take-over"] * (on_new_hosts and "backup" in c.tables)
     done = site.force() if site else subprocess.run(words, capture_output=True, text=True)
-    real = re.search(r"For the real history, give --point ([\d.]+),", done.stderr)
-    if real and is_rightly_refused(c, int(source[-1]), done):
-        at = words.index("--upto")
-        words[at : at + 2] = ["--point", real[1]]
-        done = subprocess.run(words, capture_output=True, text=True)
-    if "--upto" in source and is_rightly_refused(c, int(source[-1]), done):
-        first.write(op="met", promise="P17 (refused)", t1=0)
-        return [] if c.healthy(60) else [("P20", "no healthy cluster after a restore that was refused")]
     if done.returncode or not c.healthy(60):
         return [
             (
@@ -378,6 +377,10 @@ def restore(c, seed, shared, first, source, *made, on_new_hosts=False, site=None
         began,
         "erased data may be back: erase" not in done.stdout,
     ]
+    if tail not in (None, made[2]):
+        return [("P33", f"{source} was checked through record {tail}: {done.stdout}")]
+    if site:
+        points.shared = made[2]
     first.write(op="restore.said", text=done.stdout, t1=0)
     for name in object_calls.LOCKS * c.shape["objects"]:
         first.write(
@@ -571,6 +574,8 @@ def run(folder, seed, shape, seconds):
         if servers and not problems:
             workflow_calls.finish(c, Caller(c, "flows-end", seed, shared, c.engines, 20))
         problems = problems or read_everything(c, seed, shared, 0)
+        if shape["backups"] and not made:
+            problems = problems or back_up_in_peace(c, made)
         if (
             bench and not shape["trims"] and not shape["size"]
         ):  # It checks its own answers, but knows of no trim other than by age.
