@@ -444,7 +444,8 @@ void Appends::refuse_as_forgotten(Append& append) {
       : id == wire::kInputId ? "an earlier workflow has had this ID, and so the same keys for its steps"
                              : "this tag and request ID were appended before",
       ". Its tag is forgotten, but such an ID counts once for retention.chosen_ids. ",
-      id == wire::kInputId ? "If this is new work, start it with a key of its own that this ID has not had"
+      id == wire::kInputId ? "If this is new work, start it with a key of its own that this ID has not had. "
+                             "If the earlier one was erased, it may need a new ID"
                            : "Give new work a new ID");
   if (is_signal) return refuse(append, {ErrorCode::kIdReused, why, append.answer.seq, maybe_applied});
   refuse(append, {ErrorCode::kTrimmed, why, append.answer.trimmed_before, maybe_applied});

@@ -93,6 +93,20 @@ TEST_F(ChosenIds, KeepAForgottenWorkflowsIdFromAStartWithoutAKeyOfItsOwn) {
   EXPECT_EQ(repeat("input", kInput + R"(,"key":"$cluster/7f/order-2"})"), std::nullopt);
 }
 
+TEST_F(ChosenIds, KeepAnErasedStartsKeyThroughTheLossOfEveryDisk) {
+  const std::string input = kInput + R"(,"key":"first"})";
+  ASSERT_TRUE(engine(0).insist(wire::EraseCommand{tag, append(tag, "input", {.data = input})}).ok());
+  for (const Node* node : cluster.nodes(Role::kStorage)) {
+    node->wipe();
+    node->boot();
+    ASSERT_TRUE(cluster.settle());
+  }
+  trim_all(true);
+  EXPECT_EQ(repeat("input", input), ErrorCode::kTrimmed);
+  EXPECT_EQ(repeat("input", kInput + "}"), ErrorCode::kTrimmed);
+  append(other_tag + "2", "input", {.data = input});
+}
+
 struct ChosenIdsOfAShortAge : ChosenIds {
   static constexpr Duration kAge = 5min;
   ChosenIdsOfAShortAge() : ChosenIds(kAge) {}

@@ -1,6 +1,7 @@
 #include "server/storage/replica/chosen_ids.h"
 
 #include "common/wire/chosen_ids.h"
+#include "common/wire/workflow.h"
 #include "server/storage/holds/spaces.h"
 
 namespace metalog::storage {
@@ -15,6 +16,9 @@ TagKey key_of_id(const TagKey& tag, Bytes id) {
   const Hash128 hash = secure_hash128(encoded(tag).append(id), kIdKeyMark);
   return {hash.high, kIdKeyMark | (hash.low & kIdKeyHashBits)};
 }
+
+// An erased input no longer says which key its start had, so it counts for every key. No key is empty.
+TagKey key_of_any_start(const TagKey& tag) { return key_of_id(tag, std::string(wire::kInputId) + '\n'); }
 
 // Most shards have no such ID, and their index needs no space for them.
 bool is_in_use(const Index& index, ShardId space) { return !index.reclaimed(space).forgettings.empty(); }
@@ -39,6 +43,7 @@ void ChosenIds::add(const TagKey& tag, const Entry& entry, Ordinal ordinal) {
   if (context_.chosen_ids_age == 0s) return;
   if (const auto id = wire::chosen_id_of(entry.record, entry.erased))
     pending_.push_back({ordinal, key_of_id(tag, *id)});
+  if (entry.erased && entry.record.id == wire::kInputId) pending_.push_back({ordinal, key_of_any_start(tag)});
 }
 
 // A replica has applied every upgrade that precedes the cut which it settles.
@@ -79,11 +84,16 @@ Lookup ChosenIds::find(const TagKey& tag, const RecordView& record, SeqNum& used
   const ShardId space = chosen_ids_space_of(shard_);
   const auto id = is_in_use(context_.index, space) ? wire::chosen_id_of(record) : std::nullopt;
   if (!id) return Lookup::kReady;
-  std::vector<Posting> found;
-  const Lookup lookup =
-      context_.index.find(space, key_of_id(tag, *id), {expired_before() - 1, SeqNum::max(), 1, true}, found);
-  if (!found.empty()) used = std::max(used, found.front().seq);
-  return lookup;
+  const auto look_up = [&](const TagKey& key) {
+    std::vector<Posting> found;
+    const Lookup lookup =
+        context_.index.find(space, key, {expired_before() - 1, SeqNum::max(), 1, true}, found);
+    if (!found.empty()) used = std::max(used, found.front().seq);
+    return lookup;
+  };
+  const Lookup lookup = look_up(key_of_id(tag, *id));
+  const bool has_key = record.id == wire::kInputId && *id != wire::kInputId;
+  return has_key ? std::max(lookup, look_up(key_of_any_start(tag))) : lookup;
 }
 
 Lookup ChosenIds::markers(SeqNum before, std::optional<TagKey>& cursor, std::vector<Marker>& found) const {
