@@ -142,9 +142,11 @@ TEST_F(Owners, PlaceCanGoBackToTheRowThatItHasLeft) {
   run_both_for(3s);
   ASSERT_EQ(lives(), 2);
   EXPECT_THAT(problem_of_first(), HasSubstr("belongs to another copy"));
-  append("orders", 3);
+  EXPECT_FALSE(cluster.engine(0).append("orders", "replaced").ok());
   ASSERT_TRUE(take_over(cluster));
   run_both_for(3s);
+  append("orders", 3);
+  EXPECT_FALSE(other.engine(0).append("orders", "replaced").ok());
   EXPECT_EQ(lives(), 3);
   expect_lossless_handover();
   run_both_for(1s);
@@ -217,6 +219,19 @@ TEST_F(OwnersWithASecondBackup, ItsStepsHideNoDecision) {
   expect_no_append();
 }
 
+TEST_F(OwnersWithASecondBackup, ItsStepsHideNoTakeOver) {
+  for (int round = 0; round < 3; ++round) {
+    cluster.run_for(1s);
+    ASSERT_TRUE(backup::take_over(second, cluster.world().cluster(), cluster.state()));
+  }
+  cluster.run_for(1s);
+  follower->crash();
+  restore_other();
+  ASSERT_TRUE(take_over(other));
+  restart();
+  expect_no_append();
+}
+
 TEST_F(OwnersWithASecondBackup, ItsLookDoesNotEndTheWaitForTheFirst) {
   cluster.run_for(1s);
   ASSERT_TRUE(standby.promote(true));
@@ -268,6 +283,32 @@ TEST_F(Owners, PromotionThatWasGivenUpIsNeverFinished) {
     EXPECT_EQ(machine.report.promotion, nullptr);
     EXPECT_EQ(machine.position->restore, backup::last_restore_of(other.state()));
   }
+}
+
+TEST_F(Owners, PromotedSiteThatWasGivenUpServesOnlyIfItIsGivenThePlaceAgain) {
+  const Result<backup::Goal> goal = standby.promote(true);
+  ASSERT_TRUE(goal);
+  SimCluster& promoted = standby.cluster;
+  append_to(promoted, "early");
+  restore_other();
+  ASSERT_TRUE(take_over(other));
+  add_copiers(promoted);
+  for (int start = 0; start < 2; ++start) {
+    promoted.power_cycle_all();
+    for (Host* copier : std::span(copiers).last(4)) {
+      copier->crash();
+      copier->boot();
+    }
+    for (int id = 0; id < 20; ++id)
+      EXPECT_FALSE(promoted.engine(0).call(append_of("orders", text("late", id)), 200ms).ok());
+  }
+  EXPECT_EQ(promoted.state().tail(), SeqNum(6));
+  EXPECT_EQ(append_to(other, "real"), SeqNum(6));
+
+  ASSERT_TRUE(take_over(promoted));
+  EXPECT_EQ(append_to(promoted, "real"), SeqNum(7));
+  other.run_for(2s);
+  EXPECT_FALSE(other.engine(0).append("orders", "late").ok());
 }
 
 TEST_F(Owners, DamagedStepsThatTheClusterHasSeenStopNothing) {

@@ -111,7 +111,8 @@ class Standby(OperatorCase):
         backs_up(drill, "a test")
         eventually("the original says so", lambda: "--take-over" in problem_at(self.cluster.dir))
 
-        self.do("append", "orders", "first")
+        eventually("it has stopped", lambda: not json.loads(self.do("status", "--json"))["serving"])
+        self.assertNotEqual(self.attempt("append", "orders", "first", "--timeout=1").returncode, 0)
         self.do("backup", self.place, "--take-over")
         backs_up(self.cluster.dir, "second")
         eventually("the drill says so", lambda: "--take-over" in problem_at(drill))

@@ -19,13 +19,38 @@ Result<Steps> read_news(Bucket& bucket, const Steps& known, uint64_t metalogs_st
 
 std::string HandoverWatch::problem() const {
   if (is_promoted()) return "its standby has been promoted, and has taken the backup's place over";
+  if (is_replaced()) {
+    return "the backup's place belongs to another copy of this cluster, which has replaced this one. If "
+           "this is the real one, run `metalog backup PLACE --take-over` for it";
+  }
   return steps_.is_disputed ? kDisputed : task_->problem();
+}
+
+// A restore that has claimed unasked may be a clone's, and must not stop the original.
+bool HandoverWatch::is_replaced() const {
+  const State& state = feed_.state();
+  const IncarnationId row = last_restore_of(state);
+  if (steps_.row == row || !steps_.left_at.contains(row) || !steps_.given_to) return false;
+  const Incarnations& own = state.incarnations();
+  const IncarnationId given = steps_.given_to->incarnation;
+  return !own.knows(given) || own.restored_after(own.find(given)->first);
+}
+
+entry::Handover HandoverWatch::newest() const {
+  const IncarnationId row = last_restore_of(feed_.state());
+  if (is_promoted()) return {kLastStep, true};
+  // The metalog's number may be from another backup's place. The step that brings the place back is later.
+  if (is_replaced())
+    return {std::max(steps_.left_at.at(row), before_look_.step + (before_look_.stops_log ? 0 : 1)), true};
+  return steps_.row == row ? steps_.newest : entry::Handover();
 }
 
 void HandoverWatch::resume_from(Steps steps) {
   if (is_promoted()) return;
   steps_ = std::move(steps);
-  steps_.decisions.clear();  // They have led to this site.
+  // These have led to this site.
+  steps_.decisions.clear();
+  steps_.given_to.reset();
   task_.emplace(env_);
 }
 
@@ -41,8 +66,9 @@ void HandoverWatch::look() {
   look_at_ = env_.now + options_.interval;
   task_->start([bucket = options_.bucket, known = steps_,
                 step = state.handover().step] { return read_news(*bucket, known, step); },
-               [this](Steps steps) {
+               [this, before = state.handover()](Steps steps) {
                  has_looked_ = true;
+                 before_look_ = before;
                  if (steps.origin == feed_.state().origin()) steps_ = std::move(steps);
                });
 }
@@ -52,9 +78,7 @@ void HandoverWatch::tell() {
   const State& state = feed_.state();
   const std::pair told(feed_.upstream().leader(), state.incarnations().current());
   if (told.first == Address() || must_halt()) return;
-  const entry::Handover newest = is_promoted()                          ? entry::Handover{kLastStep, true}
-                                 : steps_.row == last_restore_of(state) ? steps_.newest
-                                                                        : entry::Handover();
+  const entry::Handover newest = this->newest();
   const bool is_news = newest.step > state.handover().step && state.version() >= kThirdClusterVersion;
   // `metalog backup --follow` may look at another place than the one whose first look the leader awaits.
   if (options_.node.empty() && !is_news) return;

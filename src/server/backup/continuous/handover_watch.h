@@ -1,5 +1,5 @@
-// Follows the steps, and tells the leader when a standby asks for a handover, so that the log stops. The two
-// sites share nothing but the bucket.
+// Follows the steps, and tells the leader when a standby asks for a handover, or an operator has given the
+// place to another restore, so that the log stops. The sites share nothing but the bucket.
 #pragma once
 
 #include "server/backup/continuous/context.h"
@@ -12,10 +12,12 @@ class HandoverWatch {
   HandoverWatch(Env& env, const ContinuousOptions& options, const Feed& feed)
       : env_(env), options_(options), feed_(feed) {}
 
-  // It has looked, and no standby has been promoted.
-  bool may_copy() const { return has_looked_ && !is_promoted(); }
+  // It has looked, and no other site has replaced this one.
+  bool may_copy() const { return has_looked_ && !is_promoted() && !is_replaced(); }
   // The metalog is too old to take the decision, so only a halt of the storage nodes stops the log.
-  bool must_halt() const { return is_promoted() && feed_.state().version() < kThirdClusterVersion; }
+  bool must_halt() const {
+    return (is_promoted() || is_replaced()) && feed_.state().version() < kThirdClusterVersion;
+  }
   const Steps& steps() const { return steps_; }
   std::string problem() const;
 
@@ -26,6 +28,9 @@ class HandoverWatch {
 
  private:
   bool is_promoted() const { return !steps_.decisions.empty() || feed_.state().handover().step == kLastStep; }
+  // An operator has said that another site is the real one, and hasn't taken that back.
+  bool is_replaced() const;
+  entry::Handover newest() const;
   void look();
   void tell();
 
@@ -39,6 +44,7 @@ class HandoverWatch {
   Time told_at_{};
   std::pair<Address, IncarnationId> told_;
   Steps steps_;
+  entry::Handover before_look_;  // The metalog's, when the look for those steps began.
 };
 
 }  // namespace metalog::backup

@@ -203,7 +203,9 @@ std::string Admin::encode_status(uint8_t version) {
   wire::ClusterStatus status = cluster_status(raft_, progress_, survey());
   const std::string obstacle =
       raft_.tip().handover().stops_log
-          ? text(kHandedOver, ". Unless that is promoted, `metalog promote --cancel` lets it go on")
+          ? text(kHandedOver,
+                 " or to a copy that has taken its backup over. `metalog promote --cancel` ends an "
+                 "unfinished handover")
           : carried_.obstacle();
   if (!obstacle.empty()) {
     for (wire::ShardStatus& shard : status.shards) shard.problem = obstacle;
