@@ -280,5 +280,23 @@ TEST_F(ErasedRestarts, CannotBeForgedSoThatNoTagCanGoFirst) {
   for (const char* tag : {"a", "b"}) EXPECT_EQ(try_to_erase(tag), "") << tag;
 }
 
+TEST_F(ErasedRestarts, WhoseListsFormACircleAreErasedFromItsNewestRecordOn) {
+  const auto erase = [this](Bytes id) {
+    const client::Erase call{.tag = id, .upto = cluster.state().tail().value};
+    const auto reply = await<std::string>([&](WireLog& log, auto done) { log.erase(call, done); });
+    return reply ? "" : reply.error().message;
+  };
+  const std::vector<std::pair<std::string, std::string>> copies{
+      {"a", "b"}, {"b", "c"}, {"c", "a"}, {"d", "d"}};
+  for (const auto& [original, copy] : copies) {
+    claim_to_be_copy(copy, original);
+    list_unsealed(original, copy);
+  }
+  EXPECT_THAT(try_to_erase("a"), HasSubstr("as b, "));
+  EXPECT_THAT(try_to_erase("b"), HasSubstr("as c, "));
+  EXPECT_THAT(erase("c"), testing::AllOf(HasSubstr("as a, "), HasSubstr("Erase that too")));
+  for (const char* id : {"b", "a", "c", "d"}) EXPECT_EQ(erase(id), "") << id;
+}
+
 }  // namespace
 }  // namespace metalog::sim

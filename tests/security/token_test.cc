@@ -127,6 +127,19 @@ TEST(Rights, AnAppendNeedsEveryTagOfEveryRecord) {
   EXPECT_FALSE(allows(rights, wire::Append{.records = "junk"}));
 }
 
+TEST(Rights, AListOfRestartsNamesOnlyCopiesThatTheTokenCovers) {
+  const auto allows_record = [](Bytes tag, Bytes id, Bytes data) {
+    Buffer records;
+    append_record(records, tag, id, {}, data);
+    return allows({.append = {"a/", "b/"}}, wire::Append{.records = records.view()});
+  };
+  EXPECT_TRUE(allows_record("a/1~restarts-0", "restarted/1/end", R"({"as":"b/1"})"));
+  EXPECT_FALSE(allows_record("a/1~restarts-0", "restarted/1/end", R"({"as":"c/1"})"));
+  EXPECT_FALSE(allows_record("a/1~restarts-0", "restarted/1", R"({"as":"\u0063/1"})"));
+  EXPECT_TRUE(allows_record("a/1~restarts-0", "other", R"({"as":"c/1"})"));
+  EXPECT_TRUE(allows_record("a/1", "restarted/1", R"({"as":"c/1"})"));
+}
+
 TEST(Rights, TheWholeLogNeedsTheEmptyPrefixButAnyoneGetsTheTail) {
   const Rights rights{.read = {"a/"}, .append = {""}, .admin = true};
   EXPECT_TRUE(allows(rights, wire::Read{.limit = 1, .tag = Bytes("a/1")}));

@@ -6,12 +6,14 @@
 
 #include "common/base/hash.h"
 #include "common/base/hex.h"
+#include "common/base/json_view.h"
 #include "common/base/text.h"
 #include "common/wire/call.h"
 #include "common/wire/client.h"
 #include "common/wire/date.h"
 #include "common/wire/hold.h"
 #include "common/wire/object_ids.h"
+#include "common/wire/restart.h"
 #include "common/wire/scan.h"
 #include "common/wire/watermark.h"
 #include "common/wire/workflow.h"
@@ -55,6 +57,14 @@ bool covers(const std::vector<std::string>& prefixes, Bytes tag) {
 // A tag that isn't text can't be shown.
 std::string the_tag(Bytes tag) { return broken_tag_limit(tag) ? "the tag" : text("the tag '", tag, "'"); }
 
+// An erasure believes a list of restarts, so one takes the right to its seal, even if it lacks that.
+bool lists_anothers_copy(const Rights& rights, const RecordView& record) {
+  if (!record.id.starts_with(wire::kRestartedPrefix) || record.tag.find(wire::kRestartsInfix) == Bytes::npos)
+    return false;
+  const std::string copy = json::View::of(record.data)["as"].text();
+  return !copy.empty() && !rights.may_append(wire::seal_of(copy));
+}
+
 std::optional<std::string> append_refusal(const Rights& rights, Bytes records, wire::HoldChange hold) {
   if (rights.may_append("")) return std::nullopt;
   std::optional<Bytes> denied;
@@ -71,6 +81,8 @@ std::optional<std::string> append_refusal(const Rights& rights, Bytes records, w
     }
     check(record.tag);
     record.for_each_also(check);
+    if (!denied && lists_anothers_copy(rights, record))
+      return "the token may not append to the tag that this list of restarts names as a copy";
   }
   if (!denied) return std::nullopt;
   return "the token may not append to " + the_tag(*denied);

@@ -34,7 +34,7 @@ std::string restarts_tag_of(Bytes workflow, const std::function<ShardId(Bytes ta
   const std::string stem = stem_of(workflow);
   const ShardId home = home_of(workflow);
   for (uint32_t number = 0;; ++number) {
-    if (std::string tag = text(stem, "~restarts-", number); home_of(tag) == home) return tag;
+    if (std::string tag = text(stem, kRestartsInfix, number); home_of(tag) == home) return tag;
   }
 }
 

@@ -25,6 +25,7 @@ std::string next_copy_after(Bytes copy);
 // The held tag that lists a workflow's restarts, and so outlives it. It is in the workflow's shard, so that
 // an erasure needs no other. Each restart adds a record with kRestartedPrefix and `as` before it makes its
 // copy, and one that also has `copied` once it knows whether it has.
+inline constexpr Bytes kRestartsInfix = "~restarts-";
 std::string restarts_tag_of(Bytes workflow, const std::function<ShardId(Bytes tag)>& home_of);
 
 // Whoever may append to a workflow can write its list. So each record there has this as a further tag, which

@@ -14,7 +14,7 @@ constexpr size_t kMostUnlistedLooks = 256;
 }  // namespace
 
 CopySearch::CopySearch(std::string workflow, Scope scope, const Context& context)
-    : workflow_(std::move(workflow)), context_(&context), reads_history_(scope == Scope::kListAndHistory) {
+    : workflow_(std::move(workflow)), context_(&context), scope_(scope) {
   read_list(workflow_);
 }
 
@@ -41,6 +41,9 @@ void CopySearch::on_check(const Check& check) {
     has_result_ ? read_back() : try_next_candidate();
   } else if (stage_ == Stage::kSeekingLoss) {
     check.last == SeqNum() ? try_next_candidate() : believe_list(Stage::kFound);
+  } else if (stage_ == Stage::kSeekingCircle) {
+    if (is_kept) return try_next_candidate();
+    stage_ = Stage::kFound;
   } else if (stage_ == Stage::kSeekingMark && check.has_id) {
     stage_ = Stage::kReadingMark;
     look_ = {candidate_.copy, {}, check.id_seq};
@@ -49,19 +52,23 @@ void CopySearch::on_check(const Check& check) {
     // erasure.
     const bool is_copy = record.id == wire::kCopyId && check.last > candidate_.named_at &&
                          json::View::of(record.data)["of"].text() == candidate_.original;
-    if (is_copy) stage_ = Stage::kFound;
+    if (is_copy) on_found();
     if (!is_copy) candidate_.listed == Listed::kNo ? try_next_candidate() : on_no_mark(check);
   } else {
     on_no_mark(check);
   }
 }
 
+std::string CopySearch::list_of(const std::string& original) const {
+  return wire::restarts_tag_of(original, [this](Bytes tag) {
+    return context_->state().home_of_slot(slot_of(context_->env.cluster, tag));
+  });
+}
+
 void CopySearch::read_list(const std::string& original) {
   stage_ = Stage::kReadingList;
   lister_ = original;
-  look_ = {wire::restarts_tag_of(original, [this](Bytes tag) {
-    return context_->state().home_of_slot(slot_of(context_->env.cluster, tag));
-  })};
+  look_ = {list_of(original)};
 }
 
 // The newest record about a copy counts.
@@ -99,6 +106,15 @@ void CopySearch::on_no_mark(const Check& check) {
 void CopySearch::believe_list(Stage found) {
   stage_ = found;
   is_unproved_ = !candidate_.unsealed_list.empty();
+  if (found == Stage::kFound) on_found();
+}
+
+// Only a copy that the workflow's own list names is sure to be found again after the erasure.
+void CopySearch::on_found() {
+  stage_ = Stage::kFound;
+  if (scope_ == Scope::kList || candidate_.listed == Listed::kNo || candidate_.original != workflow_) return;
+  stage_ = Stage::kSeekingCircle;
+  look_ = {list_of(candidate_.copy), {}, candidate_.listed_at};
 }
 
 void CopySearch::add(Candidate candidate) {
@@ -134,6 +150,7 @@ void CopySearch::add_default_copies(const std::string& original) {
 
 void CopySearch::try_next_candidate() {
   stage_ = candidates_.empty() ? Stage::kFoundNone : Stage::kSeekingMark;
+  is_unproved_ = false;
   if (candidates_.empty()) return;
   candidate_ = std::move(candidates_.front());
   candidates_.pop_front();

@@ -5,7 +5,8 @@
 // Until then the workflow's last records name the copy, and if they are gone, only a default ID can be found.
 //
 // A tenant can name any tag in its own list. So an unsealed record counts only if the tag agrees, or has lost
-// the records that could.
+// the records that could. Lists can also form a circle, which their newest record closes. So a copy whose own
+// list is no younger than the record that names it is only reported after the erasure.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,7 @@ class CopySearch {
     std::optional<SeqNum> upto{};
   };
 
+  // The list is read before an erasure, and again after it.
   enum class Scope : uint8_t { kList, kListAndHistory };
 
   CopySearch(std::string workflow, Scope scope, const Context& context);
@@ -35,7 +37,7 @@ class CopySearch {
   void on_check(const Check& check);
   bool is_over() const { return stage_ >= Stage::kFound; }
   // Empty if there is none, or it has been erased. A trim isn't enough, since it leaves the bytes on disk.
-  Bytes copy() const { return stage_ == Stage::kFoundNone ? Bytes() : Bytes(look_.tag); }
+  Bytes copy() const { return stage_ == Stage::kFoundNone ? Bytes() : Bytes(candidate_.copy); }
   // The copy isn't there yet, and may come at any time.
   bool is_unfinished() const { return stage_ == Stage::kFoundUnfinished; }
   // The list whose word alone says that it is a copy. Empty if there is a proof.
@@ -48,7 +50,8 @@ class CopySearch {
     kSeekingResult,  // Without one, it is no failed workflow.
     kSeekingMark,    // The record by which a candidate says that it is a copy.
     kReadingMark,
-    kSeekingLoss,  // Of any of the candidate's records.
+    kSeekingLoss,    // Of any of the candidate's records.
+    kSeekingCircle,  // An earlier record in the candidate's own list.
     kFound,
     kFoundUnfinished,
     kFoundNone,
@@ -65,10 +68,12 @@ class CopySearch {
     std::string unsealed_list{};
   };
 
+  std::string list_of(const std::string& original) const;
   void read_list(const std::string& original);
   void on_listed(SeqNum seq, const RecordView& record);
   void on_no_mark(const Check& check);
   void believe_list(Stage found);
+  void on_found();
   void add(Candidate candidate);
   void on_record(SeqNum seq, const RecordView& record);
   void read_back();
@@ -77,7 +82,8 @@ class CopySearch {
 
   std::string workflow_;
   const Context* context_;
-  bool reads_history_;
+  Scope scope_;
+  bool reads_history_ = scope_ == Scope::kListAndHistory;
   Look look_;
   Stage stage_{};
   std::string lister_;  // Whose list it reads.

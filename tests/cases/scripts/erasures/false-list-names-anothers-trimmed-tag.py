@@ -17,6 +17,6 @@ with SecuredCluster(shards=1) as c:
     acme.append(CUSTOMER, "2 Park Row")
     evil.append(OWN, "its own")
     named = json.dumps({"as": CUSTOMER, "copied": True})
-    evil.append(f"{OWN}~restarts-0", named, id="restarted/1/end", hold=True)
+    refused(lambda: evil.append(f"{OWN}~restarts-0", named, id="restarted/1/end", hold=True))
     said = c.cli("erase", OWN, *c.target(), check=False).stderr
-    verdict(refused(lambda: evil.read(OWN)) == "trimmed", said or "it is erased")
+    verdict(not said and refused(lambda: evil.read(OWN)) == "trimmed", said or "it is erased")

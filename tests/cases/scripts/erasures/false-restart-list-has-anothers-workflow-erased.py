@@ -16,10 +16,11 @@ with SecuredCluster(shards=4) as c:
     given(workflow.start(acme, "acme/order/7", {"price": 10}), "the workflow didn't start")
     given(refused(lambda: evil.read("acme/order/7")) == "forbidden", "the token reaches too far")
     evil.append("evil/me", "my address")
-    # The list's number depends on the shard, so it writes them all.
+    # The list's number depends on the shard, so it writes them all. Only release 0.6.0 took them from it.
+    root = c.client()
     for number in range(0 if CONTROL else 40):
         named = json.dumps({"as": "acme/order/7", "copied": True})
-        evil.append(f"evil/me~restarts-{number}", named, id="restarted/1/end", hold=True)
+        root.append(f"evil/me~restarts-{number}", named, id="restarted/1/end", hold=True)
 
     said = c.cli("erase", "evil/me", *c.target(), check=False).stderr.strip()
     if copy := re.search(r"restarted as (\S+?)[,.]? ", said):
