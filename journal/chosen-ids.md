@@ -33,7 +33,7 @@ The age needs no new entry in the metalog, whose ticks already date the records 
 | trims and releases | They take the record and leave the marker. A repeat fails with `trimmed`, as within the window, and the SDKs already took that for a repeated signal. |
 | full disks | A release writes nothing for the IDs. A full loop takes a checkpoint as they expire, so that merges can drop them. |
 | forgettings | The marker stays. A start then fails with `trimmed`, and says to give a `key`. A signal fails with `id_reused`: it may be meant for a new workflow, and `trimmed` would tell its sender that it had arrived. |
-| erasures | The marker has a hash and a number, and no data. An erased input has lost its `key`, so a replica that indexes it later counts it as having none. |
+| erasures | The marker has a hash and a number, and no data. An erased input has lost its `key`, so a replica that indexes it later [counts it for every key](bugs/workflows/refilled-disk-forgets-an-erased-starts-key.md). |
 | restores | A backup has the markers of exactly the records up to its cut. So a lost operation can be made again, and a kept one can't. |
 | upgrades | Records count from the finalizing on. An older release would take the markers for tags'. |
 | quotas | Markers don't count, as those of tags don't. A tenant's rate bounds them. |

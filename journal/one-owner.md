@@ -21,6 +21,19 @@ In release 0.6.0, testers found six ways in which `promote` said that nothing wa
 - **`promote --force --take-over`.** Without it, a dispute followed by a disaster left a standby useless.
 - **A ticket's sequencer is named by the decision's site,** and not by the restore's drawn bits. The bits of a decision of 0.6.0 are random, so a new host couldn't have told whether to demand a ticket.
 
+## A site that was replaced
+At first a site that had lost the place went on serving, so [a promotion that was given up served beside the real site](bugs/backups/finished-host-of-an-abandoned-promotion-serves.md).
+
+| option | verdict |
+| --- | --- |
+| Stop only a promoted site that has ordered nothing yet. | It misses one that served for a minute, and an original that comes back after a restore on other hosts. |
+| Stop for good, as at a decision. | One mistaken `--take-over` would end the real cluster. |
+| Stop whenever another restore has the place. | A clone's restore can claim unasked, and would stop the original. |
+| **Stop as for an asking, if an operator has given the place to another restore.** | Chosen. It needs no format, and the claim that brings the place back ends it. |
+
+My first rule asked only whether the site knew the named incarnation. A story showed that a drill knows its original's, and so served on when the place went back.
+A clone of the same restore isn't stopped. Telling it from the original takes an entry's index, and a copier that lags would then stop its own site. The model leaves the rule out, since it only takes behaviour away.
+
 ## Where it meets other features
 | feature | what happens |
 | --- | --- |

@@ -16,8 +16,8 @@ A sealed record has another request ID than 0.6.0 gave it, so a restart that 0.6
 ## Unsealed lists
 Release 0.6.0 wrote those, and its command line still does. One is disbelieved if the tag that it names has records, has lost none, and has no mark. A real copy can look so only if it was forgotten and its ID used again.
 
-If the tag has lost records, or has none, nothing tells a real list from a false one. The erasure is then refused as before, but says that the list has no seal, and that the operator should erase only the list if it names another tenant's tag. So a tenant can still make the erasure of its own tag need a second look.
-Disbelieving all that were written after some cluster version would end that, but would miss the copies that an old command line makes.
+If the tag has lost records, or has none, nothing tells a real list from a false one. The erasure is then refused as before, but says that the list has no seal, and that the operator should erase only the list if it names another tenant's tag. Only a list from before this release can be false in that way, since engines now [refuse one that the token couldn't have sealed](bugs/erasures/false-list-names-anothers-trimmed-tag.md).
+Disbelieving all that were written after some cluster version would have missed the copies that an old command line makes.
 
 ## The search for old restarts
 The cluster doesn't know its tenants' prefixes, since tokens are kept nowhere. So the search lists a copy if:

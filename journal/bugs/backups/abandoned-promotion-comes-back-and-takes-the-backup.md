@@ -8,6 +8,6 @@
 
 **Fix:** It takes one only while the place still belongs to that decision's restore. Otherwise it follows the owner. The case's restore now needs `--take-over`, since the place had gone to the standby.
 
-**Cost:** Hosts that had already finished the promotion can still be started. That site is refused the backup, but serves, as any copy does.
+**Cost:** None. Hosts that had already finished the promotion were [a bug of their own](finished-host-of-an-abandoned-promotion-serves.md).
 
 **Test:** `Owners.PromotionThatWasGivenUpIsNeverFinished`, and the case `abandoned-promotion-comes-back-and-takes-the-backup`.

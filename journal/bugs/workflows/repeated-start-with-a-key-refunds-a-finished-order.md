@@ -8,6 +8,6 @@
 
 **Fix:** Its marker is a hash of the tag, the ID and the key. Older replicas keep such markers and add none, so it needs no cluster version.
 
-**Cost:** About 30 bytes of index for a day, for each such start. A replica that indexes an input only after its erasure has lost the key, and doesn't refuse the repeat.
+**Cost:** About 30 bytes of index for a day, for each such start. A replica that indexes an input only after its erasure has lost the key, which was [a bug of its own](refilled-disk-forgets-an-erased-starts-key.md).
 
 **Test:** The case of this name, and `tests/sdk/test_chosen_ids.py`.
