@@ -11,9 +11,11 @@
 #include "common/security/token.h"
 #include "server/node/admin.h"
 #include "server/node/config_file.h"
+#include "server/node/engine_list.h"
 #include "server/node/secret_file.h"
 #include "server/node/spelling.h"
 #include "server/runtime/system.h"
+#include "server/sequencer/admin/host_checks.h"
 
 namespace metalog::cli {
 namespace {
@@ -35,11 +37,12 @@ class Probe {
     if (!config) return config.failure();
     for (const NodeConfig& node : config->nodes) {
       const bool is_own = spelling_key(node.address.host) == spelling_key(flags.host);
-      if (is_own) own_.push_back(node);
+      if (is_own) own_.push_back(node.member());
       if (node.role != Role::kEngine) continue;
       const std::string endpoint = text(config->secret_file.empty() ? "" : "tls://", node.address.text());
       options_.endpoints.insert(is_own ? options_.endpoints.begin() : options_.endpoints.end(), endpoint);
     }
+    engines_ = names_of_engines(*config);
     if (own_.empty()) return Failure{text(flags.config, " has no node on the host '", flags.host, "'")};
     if (options_.endpoints.empty()) return Failure{flags.config + " has no engine to ask"};
     return config->secret_file.empty() ? Status() : sign_in(config->path_to(config->secret_file));
@@ -50,36 +53,11 @@ class Probe {
     return ask_sequencer<wire::ClusterStatus>(client, wire::StatusCommand{});
   }
 
-  // A node that isn't a member yet has nothing to catch up with.
-  Status check_caught_up(const wire::ClusterStatus& status) const {
-    for (const wire::NodeStatus& node : status.nodes) {
-      if (!is_own(node.member.name) || (node.up && !node.learner && !node.is_catching_up())) continue;
-      return Failure{node.member.name + (node.up ? " is catching up" : " is down")};
-    }
-    for (const wire::ShardStatus& shard : status.shards) {
-      for (const wire::ReplicaStatus& replica : shard.replicas) {
-        if (is_own(replica.node) && !replica.healthy)
-          return Failure{text(replica.node, " lacks a part of shard ", shard.id)};
-      }
-    }
-    return {};
-  }
-
-  Status check_safe_to_stop(const wire::ClusterStatus& status) const {
-    const auto is_own_and_up = [this](const wire::NodeStatus& node) {
-      return node.up && is_own(node.member.name);
-    };
-    if (std::ranges::none_of(status.nodes, is_own_and_up)) return {};
-    for (const auto& [domain, safe_to_stop] : status.supplement.domains) {
-      if (!safe_to_stop && std::ranges::count(own_, domain, &NodeConfig::domain) > 0)
-        return Failure{text("the cluster can't do without the failure domain ", domain)};
-    }
-    return {};
+  Status check(const wire::ClusterStatus& status, bool is_for_stop) const {
+    return is_for_stop ? check_safe_to_stop(status, own_, engines_) : check_caught_up(status, own_);
   }
 
  private:
-  bool is_own(const std::string& name) const { return std::ranges::count(own_, name, &NodeConfig::name) > 0; }
-
   // The token never leaves this process, and no file needs to be writable.
   Status sign_in(const std::string& secret_file) {
     const Result<Secrets> secrets = read_secrets(secret_file);
@@ -96,7 +74,8 @@ class Probe {
     return {};
   }
 
-  std::vector<NodeConfig> own_;
+  std::vector<Member> own_;
+  std::vector<std::string> engines_;
   client::Options options_{.timeout = 3s};
   Fd authorities_;
 };
@@ -108,9 +87,7 @@ Status run_probe(const ProbeFlags& flags, bool is_for_stop) {
   for (Time heard_at = monotonic_now();; std::this_thread::sleep_for(kPause)) {
     const Result<wire::ClusterStatus> status = probe.ask();
     if (status) heard_at = monotonic_now();
-    Status verdict = !status       ? status.failure()
-                     : is_for_stop ? probe.check_safe_to_stop(*status)
-                                   : probe.check_caught_up(*status);
+    Status verdict = status ? probe.check(*status, is_for_stop) : status.failure();
     if (verdict || !flags.wait) return verdict;
     if (is_for_stop && monotonic_now() - heard_at >= kLongestSilence) return {};
     if (std::exchange(shown, verdict.failure().message) != verdict.failure().message)

@@ -13,7 +13,7 @@ Rig::Rig(RigOptions options)
     : world(options.seed),
       options_{.shards = options.shards,
                .f = options.f,
-               .engines = options.engines,
+               .engines = [engines = options.engines] { return engines; },
                .policy = {options.retention, options.rebuild_after},
                .id_window = options.id_window,
                .snapshot_every_entries = options.snapshot_every_entries,

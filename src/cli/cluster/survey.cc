@@ -5,9 +5,11 @@
 
 #include "cli/cluster/survey_policy.h"
 #include "client/json/answers.h"
+#include "server/node/engine_list.h"
 #include "server/node/probe.h"
 #include "server/node/spelling.h"
 #include "server/sequencer/admin/founding_check.h"
+#include "server/sequencer/admin/host_checks.h"
 #include "server/sequencer/admin/upgrade.h"
 
 namespace metalog {
@@ -90,6 +92,14 @@ Survey Survey::of(const Result<wire::FullStatus>& answer, const LocalCluster* lo
     std::string dispute = founding_dispute("the file here", options, cluster.shards.size(), cluster.f);
     if (answer && !dispute.empty()) survey.file_disputes.push_back(std::move(dispute));
     for (const NodeConfig& node : local->config().nodes) add_local_node(survey, *local, node);
+  }
+  const auto configured = local != nullptr ? names_of_engines(local->config()) : std::vector<std::string>();
+  for (NodeSurvey& node : survey.nodes) {
+    const Member& own = node.status.member;
+    const auto is_own = [&own](const Member& one) {
+      return one.name == own.name && one.endpoint == own.endpoint;
+    };
+    if (own.role == Role::kEngine) node.status.safe_to_stop = leaves_an_engine(cluster, configured, is_own);
   }
   std::ranges::stable_sort(survey.nodes, {}, [](const NodeSurvey& node) { return node.status.member.role; });
   return survey;

@@ -9,7 +9,7 @@
 namespace metalog {
 
 struct NodeSurvey {
-  // If `member` is false, only the node's description and `up` are filled in.
+  // If `member` is false, only the node's description, `up` and an engine's `safe_to_stop` are filled in.
   wire::NodeStatus status;
   bool member = false;
   bool unreachable = false;  // It is up, but others can't connect to it.

@@ -30,7 +30,7 @@ Json json_of(const NodeSurvey& node) {
           {"learner", status.learner},
           {"draining", status.draining},
           {"disk_full", status.disk_full},
-          {"safe_to_stop", status.safe_to_stop || status.member.role == Role::kEngine},
+          {"safe_to_stop", status.safe_to_stop},
           {"lag", status.lag},
           {"stored_bytes", status.stored_bytes},
           {"replicas", status.replicas},

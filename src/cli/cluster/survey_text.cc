@@ -51,9 +51,12 @@ Row row_of(const NodeSurvey& node, bool heard) {
   Row row{status.member.name,     state_of(node, heard),
           node.release.name,      node.pid ? text(*node.pid) : "",
           status.member.endpoint, node.http};
-  if (!node.member || status.member.role == Role::kRelay) return row;
-  row.insert(row.end(), {status.safe_to_stop ? "yes" : "NO", text(status.lag)});
-  if (status.member.role != Role::kStorage) return row;
+  const Role role = status.member.role;
+  if (role == Role::kEngine ? !heard : !node.member || role == Role::kRelay) return row;
+  row.emplace_back(status.safe_to_stop ? "yes" : "NO");
+  if (role == Role::kEngine) return row;
+  row.push_back(text(status.lag));
+  if (role != Role::kStorage) return row;
   row.insert(row.end(),
              {text(status.primaries, '/', status.replicas), text(status.stored_bytes / kMiB, " MiB")});
   return row;

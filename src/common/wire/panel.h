@@ -39,6 +39,8 @@ struct Kept {
 
 // In place of a Kept's end: the witness is in the middle of a slow write, and will answer when that ends.
 inline constexpr LogEnd kStillWriting{Term::max(), MetaIndex::max()};
+// The same, for one whose last read or write has failed. Release 0.6.0 ignores it, as any end past its own.
+inline constexpr LogEnd kCannotWrite{Term::max(), MetaIndex()};
 
 // From the candidate of an election by all. The witness first raises its era to this one.
 struct AskKept {

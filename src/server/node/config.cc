@@ -240,7 +240,6 @@ SequencerOptions Config::sequencer_options() const {
   options.has_backup = !backup.place.url.empty();
   std::map<ShardId, std::vector<std::string>> holders;
   for (const NodeConfig& node : nodes) {
-    if (node.role == Role::kEngine) options.engines.push_back(node.name);
     for (const ShardId shard : node.pinned_shards) holders[shard].push_back(node.name);
   }
   for (auto& [shard, names] : holders) {

@@ -7,6 +7,7 @@
 #include "server/http/server.h"
 #include "server/node/backup_thread.h"
 #include "server/node/dispatcher_thread.h"
+#include "server/node/engine_list.h"
 #include "server/node/known_settings.h"
 #include "server/node/process.h"
 #include "server/node/restore_folders.h"
@@ -45,11 +46,12 @@ Rack rack_of(const Config& config, const NodeConfig& engine) {
 
 ActorFactory factory_for(const Config& config, const NodeConfig& node, const std::vector<Member>& members,
                          Mailbox<bool>& trims, const std::atomic<bool>& has_replaced_data,
-                         KnownSettings& settings, const StorageMemory* memory) {
+                         KnownSettings& settings, const StorageMemory* memory, const EngineList& engines) {
   switch (node.role) {
     case Role::kSequencer: {
       SequencerOptions options = config.sequencer_options();
       options.stamp_key = {random_id(), random_id()};
+      options.engines = [&engines] { return engines.names(); };
       return [options](Env& env) { return make_sequencer(env, options); };
     }
     case Role::kStorage: {
@@ -218,8 +220,8 @@ class Node {
          .own_host = config_.local_transport == LocalTransport::kUnix ? std::optional(node_.address.host)
                                                                       : std::nullopt,
          .security = security_ ? &*security_ : nullptr,
-         .make_actor =
-             factory_for(config_, node_, members_, trims_, has_replaced_data_, settings_, memory_.get()),
+         .make_actor = factory_for(config_, node_, members_, trims_, has_replaced_data_, settings_,
+                                   memory_.get(), engines_),
          .on_loop_end = [this](Status end) { ended_loops_.post(std::move(end)); },
          .max_clients = std::max(config_.engine.memory_bytes / kBytesForAClient, kLeastClients),
          .dispatchers_password = dispatchers_password_,
@@ -311,7 +313,10 @@ class Node {
 
     for (size_t running = node_.loops; running > 0;) {
       const bool borrows = memory_ && memory_->may_borrow();
-      poller.wait(secret_watch_ || has_replaced_data_ || borrows ? monotonic_now() + kFileInterval : kNever);
+      const bool is_sequencer = node_.role == Role::kSequencer;
+      const bool looks = secret_watch_ || has_replaced_data_ || borrows || is_sequencer;
+      poller.wait(looks ? monotonic_now() + kFileInterval : kNever);
+      if (is_sequencer) engines_.look();
       if (borrows) memory_->follow(read_machine_memory());
       if (secret_watch_) secret_watch_->look();
       if (has_replaced_data_) has_replaced_data_ = has_replaced_data(dir_);
@@ -353,6 +358,7 @@ class Node {
   Mailbox<bool> trims_;
   std::atomic<bool> has_replaced_data_ = false;
   KnownSettings settings_;
+  EngineList engines_{config_};
   std::shared_ptr<StorageMemory> memory_;
   std::atomic<http::DispatchersHelp*> dispatchers_help_ = nullptr;
   std::unique_ptr<http::Server> http_;

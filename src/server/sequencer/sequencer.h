@@ -1,6 +1,7 @@
 // The sequencer role: replicates the metalog, makes cuts, starts epochs and answers barriers.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -21,10 +22,11 @@ struct SequencerOptions {
   uint8_t f = 1;
   uint8_t tag_hash_version = kTagHashVersion;
 
-  std::vector<std::string> engines;  // The names of those in its file, which `status` expects to run.
-  Policy policy;                     // This sequencer declares it. The metalog says what applies.
-  Duration id_window = 2min;         // A request ID stays taken for so long after its record has gone.
-  uint32_t kept_epochs = 256;        // Of each shard, and up to twice as many. At least 2.
+  // The names of those that its file has now, which `status` expects to run.
+  std::function<std::vector<std::string>()> engines = [] { return std::vector<std::string>(); };
+  Policy policy;               // This sequencer declares it. The metalog says what applies.
+  Duration id_window = 2min;   // A request ID stays taken for so long after its record has gone.
+  uint32_t kept_epochs = 256;  // Of each shard, and up to twice as many. At least 2.
   // A copy of a disk that is older than so many erasures is discarded.
   uint32_t kept_erasures = 16'384;
   Duration erasures_linger = 2s;  // After their purge, for the callers that poll for it.

@@ -31,6 +31,7 @@ bool Keeper::receive(Address from, const Message& message) {
     if (is_open() && !is_foreign(request->history)) keep(from, *request);
     if (is_only_slow() && !is_foreign(request->history))
       confirm({{from, request->leader}}, wire::kStillWriting, record_.is_blank);
+    if (!problem_.empty()) confirm({{from, request->leader}}, wire::kCannotWrite, record_.is_blank);
   } else if (const auto ask = message.as<wire::AskKept>()) {
     askers_[from] = *ask;
     if (is_open() && !is_foreign(ask->history)) raise_era(ask->era);

@@ -211,15 +211,15 @@ std::string Admin::encode_status(uint8_t version) {
     for (wire::ShardStatus& shard : status.shards) shard.problem = obstacle;
   }
   add_attendance(raft_.tip(), progress_.attendance(), status);
-  add_safe_stops(raft_, progress_, options_.engines, status);
+  add_safe_stops(raft_, progress_, options_.engines(), status);
   sightings_.add_to(status);
-  status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines, status)};
+  status.extras = {first_shard_down(raft_.tip(), progress_), absent_engines(options_.engines(), status)};
   status.supplement.id_window = window_in_effect(raft_.tip(), options_.id_window);
   if (auto dispute = window_dispute(raft_.tip())) status.additions.mistakes.push_back(std::move(*dispute));
   status.supplement.quotas = quota_keeper_.list().quotas;
   status.supplement.restore = raft_.tip().incarnations().last_restore();
   status.supplement.version = raft_.log().committed().version();
-  status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance(), options_.engines);
+  status.supplement.releases = releases_of_nodes(raft_.tip(), progress_.attendance(), options_.engines());
   std::string result = encoded(status);
   if (version >= wire::kStatusWithBackup)
     result += encoded(page_bytes(raft_.tip(), progress_)) + (backup_ ? encoded(backup_->status()) : "");
@@ -249,7 +249,7 @@ Admin::Answer Admin::run(const wire::FinalizeCommand& command) {
   const Attendance& attendance = progress_.attendance();
   if (!attendance.is_complete()) return waiting_for("the new leader to hear every node");
   std::string obstacle =
-      obstacle_to_version(command.version, releases_of_nodes(raft_.tip(), attendance, options_.engines));
+      obstacle_to_version(command.version, releases_of_nodes(raft_.tip(), attendance, options_.engines()));
   if (obstacle.empty()) raft_.propose_upgrade(command.version);
   return waiting_for(std::move(obstacle));
 }
@@ -258,7 +258,7 @@ Admin::Answer Admin::run(const wire::FinalizeCommand& command) {
 // peers serve. But an engine that is cut off would go on giving erased data.
 void Admin::leave_first_version() {
   const Attendance& attendance = progress_.attendance();
-  std::vector<wire::NodeRelease> releases = releases_of_nodes(raft_.tip(), attendance, options_.engines);
+  std::vector<wire::NodeRelease> releases = releases_of_nodes(raft_.tip(), attendance, options_.engines());
   std::erase_if(releases, [this](const wire::NodeRelease& one) {
     return one.release == SoftwareRelease() && named(one.node) != nullptr;
   });

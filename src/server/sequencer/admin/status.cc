@@ -142,6 +142,9 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
           {member.name, declared != nullptr ? std::optional(declared->policy) : std::nullopt});
     } else if (member.role == Role::kStorage) {
       status.nodes.push_back(storage_status(raft, progress, member));
+      if (status.nodes.back().up && raft.panel().has_failing_witness(member))
+        status.additions.mistakes.push_back(
+            text(member.name, " can't witness the metalog: its log says why"));
       for (uint8_t i = 0; i < member.loops; ++i) {
         const wire::Untrimmable& left = progress.loop(with_loop(member.address(), i)).untrimmable;
         status.additions.held_bytes += left.held_bytes;

@@ -13,7 +13,7 @@ wire::ClusterStatus cluster_status(const raft::Raft& raft, const Progress& progr
 void add_attendance(const State& state, const Attendance& attendance, wire::ClusterStatus& status);
 
 // After those, says which nodes and which whole failure domains the cluster would go on without.
-// Only the file's engines call functions, so one of those must stay if it has any.
+// That takes sequencers, witnesses, replicas and, as in host_checks.h, an engine.
 void add_safe_stops(const raft::Raft& raft, const Progress& progress,
                     const std::vector<std::string>& configured_engines, wire::ClusterStatus& status);
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "server/sequencer/admin/host_checks.h"
 #include "server/sequencer/admin/status.h"
 #include "server/sequencer/health/quorum.h"
 
@@ -72,23 +73,19 @@ void add_safe_stops(const raft::Raft& raft, const Progress& progress,
   const bool goes_on = obstacle_to_all(raft).empty();
   const auto goes_on_without = [&](const Nodes& stopped) {
     return goes_on && elects_without(raft, progress.attendance(), stopped) &&
-           mainstays.suffice_without(stopped);
+           mainstays.suffice_without(stopped) && raft.panel().answers_without(stopped);
   };
   std::map<std::string, Nodes> domains;
   for (wire::NodeStatus& node : status.nodes) {
     node.safe_to_stop = goes_on_without({node.member.address()});
     domains[node.member.domain].insert(node.member.address());
   }
-  const std::set<Bytes> configured(configured_engines.begin(), configured_engines.end());
-  std::set<std::string> with_engines;
-  for (const Member& engine : status.additions.engines) {
-    if (configured.empty() || configured.contains(engine.name)) with_engines.insert(engine.domain);
-    domains.try_emplace(engine.domain);
-  }
+  for (const Member& engine : status.additions.engines) domains.try_emplace(engine.domain);
   domains.erase("");  // Each of those nodes is a domain of its own.
   for (const auto& [name, nodes] : domains) {
-    const bool leaves_an_engine = with_engines.size() > with_engines.count(name);
-    status.supplement.domains.push_back({name, leaves_an_engine && goes_on_without(nodes)});
+    const auto is_in_it = [&domain = name](const Member& engine) { return engine.domain == domain; };
+    status.supplement.domains.push_back(
+        {name, leaves_an_engine(status, configured_engines, is_in_it) && goes_on_without(nodes)});
   }
 }
 

@@ -63,6 +63,24 @@ bool Panel::answers() const {
   return find_quorum([this](const Witness& witness) { return is_heard(witness); }).has_value();
 }
 
+bool Panel::answers_without(const std::set<Address>& nodes) const {
+  std::set<const Witness*> stopped;
+  for (const auto& [loop, witness] : witnesses_) {
+    if (nodes.contains(with_loop(loop, 0))) stopped.insert(&witness);
+  }
+  const auto counts = [&](const Witness& one) {
+    return is_up(one) && !one.is_failing && !stopped.contains(&one);
+  };
+  return find_quorum(counts).has_value();
+}
+
+bool Panel::has_failing_witness(const Member& node) const {
+  for (uint8_t loop = 0; loop < node.loops; ++loop) {
+    if (witness_at(node.address(loop)).is_failing) return true;
+  }
+  return false;
+}
+
 Duration Panel::slow_write() const {
   const Time now = clock_.now();
   const auto took = [&](const Witness& witness) {
@@ -209,6 +227,7 @@ void Panel::on_answer(Address from, const wire::Kept& kept) {
   const auto found = witnesses_.find(loop);
   if (found == witnesses_.end()) return;
   Witness& witness = found->second;
+  if (kept.end == wire::kCannotWrite) return void(witness.is_failing = true);
   if (kept.end == wire::kStillWriting) {
     if (witness.writing_since == kNever) {
       witness.writing_since = clock_.now();
@@ -233,6 +252,7 @@ void Panel::on_answer(Address from, const wire::Kept& kept) {
   if (!has_more && witness.kept < witness.sent) return;
   witness.owes_answer = witness.kept < witness.sent;
   witness.repeats = 0;
+  witness.is_failing = false;
   witness.ask_at = clock_.now() + (witness.owes_answer ? env_.frames.timeout(loop) : kPingInterval);
   witness.silent_at = clock_.now() + kSilence;
   witness.is_blank = kept.is_blank;

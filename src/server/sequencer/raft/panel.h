@@ -40,6 +40,11 @@ class Panel {
   bool is_blocked_for(Duration duration) const;
   // Whether enough witnesses have lately answered for a cut to be committed.
   bool answers() const;
+  // Whether a cut could be committed without these nodes. The panel can't change unless it could.
+  bool answers_without(const std::set<Address>& nodes) const;
+  // Whether one of the node's loops has said that it can't read or write its files, and hasn't answered
+  // since.
+  bool has_failing_witness(const Member& node) const;
   // If no set writes quickly, how long a write takes on the best of the slow witnesses. Otherwise zero.
   Duration slow_write() const;
   // Why they haven't, for a person. Empty if they have, or if it is too soon to tell.
@@ -67,6 +72,7 @@ class Panel {
     Duration last_write{};        // About how long the last one took, if it was slow,
     Time wrote_at{};              // and when it ended.
     bool is_blank = false;
+    bool is_failing = false;
     Address relay{};           // Repeats go this way too,
     bool needs_relay = false;  // and everything, while only that way answers.
   };
