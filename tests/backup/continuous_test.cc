@@ -173,6 +173,17 @@ TEST_F(Continuous, SoonMissesOneLostObjectOfMany) {
   expect_exact_point();
 }
 
+TEST_F(Continuous, ReadsEveryObjectWithinHalfOfItsKeep) {
+  continuous.keep = 200 * continuous.interval;
+  add_copier();
+  for (int round = 0; round < 100; ++round, cluster.run_for(continuous.interval))
+    append(cluster.tag_on(0), 1);
+  bucket.objects.at("life-1/stream-0/" + backup::name_of(20)).back() ^= 1;
+  cluster.run_for(continuous.keep * 6 / 10);
+  EXPECT_EQ(lives(), 2);
+  expect_exact_point();
+}
+
 TEST_F(Continuous, RemovesAbandonedDraftsInEachUpkeep) {
   continuous.sweep_interval = 1s;
   add_copier();

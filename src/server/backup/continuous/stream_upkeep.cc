@@ -10,12 +10,19 @@ constexpr size_t kPagesInACheck = 64;
 // In intervals. Stores charge much for a list, so a long row is counted less often.
 constexpr uint64_t kLeastCountPause = 30;
 constexpr uint64_t kCountPausePerList = 3;
+// In intervals, after reading an object of the full size.
+constexpr uint64_t kCheckPause = 10;
 constexpr const char* kLostErasures = "the backup's list of erasures is damaged";
 
 struct Expired {
   bool has_more = false;
   std::string loss;
   uint64_t unchecked_erasures = 0;
+};
+
+struct Checked {
+  uint64_t size_bytes = 0;
+  std::string loss;  // Why the newest point can't be restored, if that is for want of this object.
 };
 
 // The keeper of the points deletes the old ones, so the oldest that is left decides.
@@ -31,15 +38,15 @@ Result<bool> expire_objects(Bucket& bucket, const Life& life, uint32_t stream, u
   return remove_some(bucket, life.stream_folder(stream), name_of((*based)->needed.first_object));
 }
 
-// Why the newest point can't be restored, if that is for want of this object.
-Result<std::string> check_object(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number) {
+Result<Checked> check_object(Bucket& bucket, const Life& life, uint32_t stream, uint64_t number) {
   const Result<Object> object = read_object(bucket, life, stream, number, Upto::kChunks);
-  if (object) return std::string();
+  if (object) return Checked{encoded_size(object->chunks)};
   if (!is_missing_or_damaged(object.failure())) return object.failure();
   LifeReader reader(bucket, life);
   const Result<const Head*> newest = reader.newest_head(stream);
   if (!newest) return newest.failure();
-  return *newest == nullptr || (*newest)->needed.first_object <= number ? object.failure().message : "";
+  const bool is_needed = *newest == nullptr || (*newest)->needed.first_object <= number;
+  return Checked{.loss = is_needed ? object.failure().message : ""};
 }
 
 // The newest of these objects that the bucket doesn't list, or zero.
@@ -88,6 +95,7 @@ bool StreamUpkeep::is_sweep_due(const Sweep& sweep) const {
 bool StreamUpkeep::poll(const Head& written, Sweep& sweep) {
   if (written.number > 0 && expiry_.is_ready() && context_.env.now >= expire_at_) expire(written);
   if (written.number > 0 && expiry_.is_ready() && context_.env.now >= count_at_) count(written);
+  if (written.number > 0 && checking_.is_ready()) check(written);
   if (swept_to_) {
     sweep.cursor = *std::exchange(swept_to_, std::nullopt);
     if (sweep.cursor == 0) {
@@ -107,35 +115,53 @@ void StreamUpkeep::count(const Head& written) {
                  last = written.number] { return find_missing(bucket, life, stream, first, last); },
                 [this, pause = std::max(kLeastCountPause, kCountPausePerList * lists)](uint64_t missing) {
                   count_at_ = context_.env.now + pause * context_.options.interval;
-                  if (missing == 0) return;
-                  checked_ = missing;
-                  expire_at_ = context_.env.now;
+                  missing_ = missing;
                 });
 }
 
-void StreamUpkeep::expire(const Head& written) {
+// Only reading an object shows that it is sound. A round goes back from the newest, so it ends however fast
+// they are added, and takes half of `keep` unless they are very large. It begins anywhere after a restart.
+void StreamUpkeep::check(const Head& written) {
+  const Time now = context_.env.now;
   const uint64_t first = written.needed.first_object;
+  const uint64_t count = written.number + 1 - std::min(first, written.number);
+  const Duration share = context_.options.keep / 2 / static_cast<int64_t>(count);
+  const Duration pause = std::min(std::max(share, least_pause_), context_.periods.upkeep);
+  if (!checked_at_) checked_at_ = now;
+  if (missing_ == 0 && now < *checked_at_ + pause) return;
+  if (!next_checked_) next_checked_ = written.number - context_.env.random.below(count);
+  if (*next_checked_ < std::max<uint64_t>(first, 1)) next_checked_ = written.number;
+  const uint64_t number = missing_ > 0 ? missing_ : *next_checked_;
+  // A check that has failed is repeated on the same object.
+  checking_.start([&bucket = context_.bucket, life = context_.life, stream = stream_,
+                   number] { return check_object(bucket, life, stream, number); },
+                  [this, number, due = std::max(*checked_at_ + pause, now - pause)](const Checked& checked) {
+                    if (!checked.loss.empty()) context_.loss = checked.loss;
+                    if (number == missing_) return void(missing_ = 0);
+                    next_checked_ = number - 1;
+                    checked_at_ = due;
+                    const uint64_t thousandths = 1000 * checked.size_bytes / context_.options.object_bytes;
+                    least_pause_ = context_.options.interval * kCheckPause * thousandths / 1000;
+                  });
+}
+
+void StreamUpkeep::expire(const Head& written) {
   // An idle stream's head doesn't count the newer erasures, and its objects need them all the same.
   if (unchecked_erasures_ == 0 && context_.listed_erasures > written.sweep.swept)
     unchecked_erasures_ = context_.listed_erasures;
-  // Only reading it shows that an object is sound, so a check that has failed is repeated on the same one.
-  if (checked_ < first) checked_ = first + context_.env.random.below(written.number + 1 - first);
   expiry_.start(
       [&bucket = context_.bucket, life = context_.life, stream = stream_,
-       expired_ms = context_.served_before(context_.options.keep), unchecked = unchecked_erasures_,
-       checked = checked_]() -> Result<Expired> {
-        const Result<std::string> loss = check_object(bucket, life, stream, checked);
-        if (!loss) return loss.failure();
+       expired_ms = context_.served_before(context_.options.keep),
+       unchecked = unchecked_erasures_]() -> Result<Expired> {
         const Result<bool> has_more = expired_ms ? expire_objects(bucket, life, stream, *expired_ms) : false;
         if (!has_more) return has_more.failure();
         const Result<uint64_t> left =
             unchecked > 0 ? check_pages(bucket, life, stream, unchecked) : unchecked;
         if (!left) return left.failure();
-        return Expired{*has_more, unchecked > 0 && *left == unchecked ? kLostErasures : *loss, *left};
+        return Expired{*has_more, unchecked > 0 && *left == unchecked ? kLostErasures : "", *left};
       },
       [this](const Expired& expired) {
         if (!expired.loss.empty()) context_.loss = expired.loss;
-        checked_ = 0;
         unchecked_erasures_ = expired.unchecked_erasures;
         if (!expired.has_more) expire_at_ = context_.env.now + context_.periods.upkeep;
       });

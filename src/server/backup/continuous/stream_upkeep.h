@@ -1,5 +1,5 @@
 // Looks after a stream's old objects: it deletes those that no point needs, takes erased data out of the
-// others. Now and then it checks that all are listed, and reads one of them and some pages.
+// others. Now and then it checks that all are listed, and reads some pages. It reads the objects in turn.
 #pragma once
 
 #include "server/backup/continuous/context.h"
@@ -13,6 +13,7 @@ class StreamUpkeep {
   StreamUpkeep(Context& context, uint32_t stream) : context_(context), stream_(stream) {}
 
   const std::string& problem() const {
+    if (!checking_.problem().empty()) return checking_.problem();
     return expiry_.problem().empty() ? sweeping_.problem() : expiry_.problem();
   }
   // The stream begins a sweep, by writing its goal into a head.
@@ -28,6 +29,7 @@ class StreamUpkeep {
   };
 
   void count(const Head& written);
+  void check(const Head& written);
   void expire(const Head& written);
   void sweep_some(const Sweep& sweep);
 
@@ -36,8 +38,12 @@ class StreamUpkeep {
   Task expiry_{context_.env};
   Time expire_at_ = context_.env.now + context_.periods.upkeep;
   Time count_at_{};
-  uint64_t checked_ = 0;             // The object that is being checked, or zero.
   uint64_t unchecked_erasures_ = 0;  // Their pages are read next.
+  Task checking_{context_.env};
+  std::optional<Time> checked_at_;  // The last object, or the first look at the stream.
+  Duration least_pause_{};          // For its size.
+  std::optional<uint64_t> next_checked_;
+  uint64_t missing_ = 0;  // From the list, so it is checked at once.
   Task sweeping_{context_.env};
   std::optional<uint64_t> swept_to_;
   std::shared_ptr<const SweepTargets> targets_;
