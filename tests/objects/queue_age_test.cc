@@ -1,5 +1,6 @@
 // A queue's age is that of the job that has been due for longest, wherever it stands.
 #include "objects/stories.h"
+#include "server/objects/due_counts.h"
 #include "server/objects/earliest_due.h"
 
 namespace metalog::objects {
@@ -35,6 +36,40 @@ TEST_F(QueueAge, AFarOffJobHidesNoOverdueOne) {
   cluster.run_for(30s);
   EXPECT_EQ(age_s(), 25) << "one that no take has seen";
   EXPECT_EQ(bodies_of(take(second, {2, 1h, 1})), "23");
+}
+
+TEST_F(QueueAge, AJobIsDelayedOnlyUntilItIsDue) {
+  const auto delayed = [this] {
+    return json_in(call(first, &Objects::measure_queue, "jobs"))["delayed"].count();
+  };
+  put("0", 60s);
+  put("1", 10s);
+  put("2", 30s);
+  EXPECT_EQ(delayed(), 3);
+  cluster.run_for(15s);
+  EXPECT_EQ(delayed(), 2) << "with no take";
+  put("3", 10s);
+  EXPECT_EQ(delayed(), 3);
+  EXPECT_EQ(bodies_of(take(second, {1, 1h, 1})), "1");
+  EXPECT_EQ(delayed(), 3) << "some of which are open";
+  cluster.run_for(20s);
+  EXPECT_EQ(delayed(), 1);
+  cluster.run_for(30s);
+  EXPECT_EQ(delayed(), 0);
+}
+
+TEST(DueCounts, AreExactUntilTheyAreUsedUp) {
+  Random random(1);
+  DueCounts counts;
+  std::vector<uint64_t> all;
+  while (all.size() < 3 * DueCounts::kMostKept) counts.add(all.emplace_back(random.below(20'000'000)));
+  uint64_t unix_ms = 0;
+  for (; !counts.is_used_up(unix_ms); unix_ms += random.below(100'000)) {
+    counts.drop_due(unix_ms);
+    const auto is_later = [&](uint64_t due_ms) { return DueCounts::is_later(due_ms, unix_ms); };
+    ASSERT_EQ(counts.later(), std::ranges::count_if(all, is_later));
+  }
+  EXPECT_THAT(unix_ms, AllOf(Ge(DueCounts::kMostKept * DueCounts::kPrecisionMs), Le(20'000'000)));
 }
 
 TEST(EarliestDue, IsThatOfTheJobsThatAreLeft) {

@@ -103,7 +103,7 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const Lane& lane, QueueSize
   }
   if (size.oldest_time_ms == 0 || *due_ms < size.oldest_time_ms) size.oldest_time_ms = *due_ms;
   size.depth += *backlog;
-  size.delayed += lane.delays.least_ms > 0 ? *backlog : 0;  // No take has found them due.
+  size.delayed += std::min(*backlog, count.not_due(value, unix_ms));
   for (const OpenJob& job : value.open) {
     if (job.seq <= gone_upto) continue;
     size.depth += job.count();
@@ -112,6 +112,16 @@ Task<Reply<Done>> QueueGauge::add_lane(Count& count, const Lane& lane, QueueSize
     size.delayed += waits && job.ms > unix_ms ? job.count() : 0;
   }
   co_return Done();
+}
+
+// A job that was passed before it was due is still open, and counts as such.
+uint64_t QueueGauge::Count::not_due(const LaneValue& value, uint64_t unix_ms) {
+  due.drop_due(unix_ms);
+  const uint64_t opened = std::ranges::count_if(value.open, [&](const OpenJob& job) {
+    return job.seq > began && job.phase == OpenJob::Phase::kWaiting && job.deliveries == 0 &&
+           DueCounts::is_later(job.ms, unix_ms);
+  });
+  return due.later() - std::min(due.later(), opened);
 }
 
 // A job's entry has its first due time only until it is delivered. Of those that were, one item is read.
@@ -141,9 +151,10 @@ Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const Lane& lane) 
   count.from = std::max(value.cursor, count.gone_upto);
   count.earliest.drop_upto(count.from);
   if (!first || count.from >= count.upto || value.passed > count.passed_by_then ||
-      count.earliest.is_used_up()) {
+      count.earliest.is_used_up() || count.due.is_used_up(world_.timers.unix_ms())) {
     count.earliest = {};
-    count.upto = count.from;
+    count.due = {};
+    count.began = count.upto = count.from;
     count.passed_by_then = value.passed;
   }
   for (bool more = true; more;) {
@@ -156,7 +167,11 @@ Task<Reply<uint64_t>> QueueGauge::count_backlog(Count& count, const Lane& lane) 
       count.upto = item.seq;
       if (!lane.delays.has(delay_ms_of(item))) continue;
       ++count.passed_by_then;
-      if (lane.delays.least_ms > 0) count.earliest.add(item.seq, due_ms_of(item, world_.timers.unix_ms()));
+      if (lane.delays.least_ms == 0) continue;
+      const uint64_t unix_ms = world_.timers.unix_ms();
+      const uint64_t due_ms = due_ms_of(item, unix_ms);
+      count.earliest.add(item.seq, due_ms);
+      if (DueCounts::is_later(due_ms, unix_ms)) count.due.add(due_ms);
     }
     more = page->more;
   }

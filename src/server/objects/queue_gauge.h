@@ -2,6 +2,7 @@
 // the backlog once, and then only what is added.
 #pragma once
 
+#include "server/objects/due_counts.h"
 #include "server/objects/earliest_due.h"
 #include "server/objects/queue.h"
 #include "server/objects/queue_sizes.h"
@@ -31,12 +32,18 @@ class QueueGauge final : public Object {
 
  private:
   struct Count {
+    // Of the lane's backlog.
+    uint64_t not_due(const LaneValue& value, uint64_t unix_ms);
+
     uint64_t gone_upto = 0;  // It has no job up to here.
     // The backlog was last counted between these two.
     uint64_t from = 0;
     uint64_t upto = 0;
     uint64_t passed_by_then = 0;  // What LaneValue::passed will be when the cursor is at `upto`.
     EarliestDue earliest;         // Of those jobs.
+    // Of all that it has counted after this one, also if the cursor has passed them since.
+    uint64_t began = 0;
+    DueCounts due;
   };
 
   Task<Done> give_up_deleted_jobs(uint64_t upto);
