@@ -102,6 +102,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [restore-identity](restore-identity.md): Telling a second restore from a host that is restored late.
 - [continuous-backup](continuous-backup.md): Streams into a bucket, a restore to any second, and erasures that reach it.
 - [standby](standby.md): Ordinary storage loops that follow the bucket, and a handover through it.
+- [safe-stops](safe-stops.md): What the cluster needs to go on, and how `status` and `probe` know it.
 - [kubernetes](kubernetes.md): One StatefulSet, zones by volumes, and what its probes wait for.
 - [one-owner](one-owner.md): One chain of steps says which copy of a cluster owns the backup, and which history is real.
 - [copies](copies.md): Streams with no pace, what proves a backup, and deleting what no sweep walks.

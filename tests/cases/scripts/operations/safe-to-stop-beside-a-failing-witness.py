@@ -1,7 +1,7 @@
-"""Writes to one storage node's file `witnessed-0` fail with EIO, as on a worn block. Its log is sound, and
-the cluster serves. The operator follows docs/operations.md: `status --check` passes, `status` calls another
-storage node safe to stop, and it is stopped with SIGTERM. Right: appends go on, or `status` had warned.
---control: no write fails.
+"""Writes to one storage node's file `witnessed-0` fail with EIO, and so does making it anew. Its log is sound,
+and the cluster serves. The operator follows docs/operations.md: `status --check` passes, `status` calls
+another storage node safe to stop, and it is stopped with SIGTERM. Right: appends go on, or `status` had
+warned. --control: no write fails.
 """
 
 import signal
@@ -17,7 +17,8 @@ go_without_io_uring()
 c, client = cluster("storage.segment=4MiB")
 client.append("t", b"x")
 c.stop("storage0", how=signal.SIGTERM)
-fault = tampering("pwritev2", "error=EIO", f"{c.dir}/storage0/loop-0/witnessed-0")
+file = f"{c.dir}/storage0/loop-0/witnessed-0"
+fault = tampering("pwritev2,pwrite64", "error=EIO", file, file + ".new")
 c.start("storage0", under=() if CONTROL else fault)
 time.sleep(5)
 given(probe(c, "t", 2)[0] > 0, "it took no appends beside the failing file")
@@ -30,7 +31,8 @@ def is_called_safe():
 
 
 if not until(is_called_safe, 10):
-    verdict(True, "status doesn't call storage1 safe to stop")
+    status, said = c.cli("status", "--check")
+    verdict(status != 0 and "storage0" in said.splitlines()[0], said.splitlines()[0])
 check = c.cli("status", "--check")
 c.stop("storage1", how=signal.SIGTERM)
 time.sleep(2)
