@@ -1,6 +1,6 @@
-"""Writes to one storage node's file `witnessed-0` fail with EIO, and so does making it anew. Its log is sound,
-and the cluster serves. The operator follows docs/operations.md: `status --check` passes, `status` calls
-another storage node safe to stop, and it is stopped with SIGTERM. Right: appends go on, or `status` had
+"""Writes to one storage node's file `witnessed-0` fail with EIO, and so does making it anew. Its log is
+sound, and the cluster serves. The operator follows docs/operations.md: `status --check` passes, `status`
+calls another storage node safe to stop, and it is stopped with SIGTERM. Right: appends go on, or `status` had
 warned. --control: no write fails.
 """
 
