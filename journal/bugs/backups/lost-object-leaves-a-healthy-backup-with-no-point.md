@@ -6,7 +6,7 @@
 
 **Cause:** One random object was read every five minutes, while 300 were added.
 
-**Fix:** Each stream lists the objects that it needs every 30 s, or less often if that takes over ten requests. Damage within an object is still found only by chance, or by `restore --check`.
+**Fix:** Each stream lists the objects that it needs every 30 s, or less often if that takes over ten requests. Damage within an object was [a bug of its own](damaged-old-object-goes-unnoticed.md).
 
 **Cost:** At most one list in three seconds for each stream.
 

@@ -1,5 +1,5 @@
-"""Bytes flip in an old object of a backup, which every restore needs. Right: within six of the backup's spot
-checks, which by default take half an hour, the newest point can be restored or `status --check` fails.
+"""Bytes flip in an old object of a backup, which every restore needs. Right: within three quarters of
+`backup.keep`, the newest point can be restored or `status --check` fails.
 --control: nothing is damaged.
 """
 
@@ -11,7 +11,7 @@ from kit.standby import await_backup, backed_up_site, client_of
 
 root = scratch()
 place = root + "/backup"
-site = backed_up_site(root + "/site", place, "--set=backup.keep=16s")  # A spot check every 2 s.
+site = backed_up_site(root + "/site", place, "--set=backup.keep=16s")
 with client_of(site) as log:
     for number in range(120):
         last = log.append(f"order/{number}", f"<paid {number}>").seq
