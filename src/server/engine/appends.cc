@@ -91,12 +91,25 @@ void Appends::begin_metering(Append& append, Meter& meter) {
 }
 
 // The quota may have been removed meanwhile, and even set again.
-void Appends::end_metering(Append& append, bool may_be_stored) {
+void Appends::end_metering(Append& append, bool is_stored) {
   Meter* meter = append.caller.account->tenant->meter;
   if (!std::exchange(append.is_metered, false) || meter == nullptr) return;
   const uint64_t bytes = stored_bytes_of(append.records.view());
   meter->pending_bytes -= std::min(meter->pending_bytes, bytes);
-  if (may_be_stored) meter->unreported.appended_bytes += bytes;
+  if (is_stored) meter->unreported.appended_bytes += bytes;
+}
+
+// Its caller waits no longer.
+void Appends::leave_in_doubt(Append& append) {
+  if (!append.is_metered) return;
+  end_metering(append, append.appended);
+  if (append.appended || append.sends == 0) return;
+  const Bytes records = append.records.view();
+  const TenantId tenant = append.caller.tenant;
+  meters_.doubts().add({append.token, hash64(records, static_cast<uint64_t>(tenant)), tenant,
+                        stored_bytes_of(records), append.shard, append.ordered_before, append.epoch});
+  if (append.stage >= Stage::kAccepted && append.stage != Stage::kLooking)
+    meters_.doubts().on_answer(append.token, append.answer.status, append.answer.epoch_offset);
 }
 
 void Appends::refuse_for_quota(Append& append) {
@@ -218,6 +231,7 @@ void Appends::send(Append& append) {
 
   const ShardState& shard = context_.state().shard(append.shard);
   append.epoch = shard.epoch;
+  if (append.sends == 0) append.ordered_before = shard.ordered.length;
   if (shard.epoch == Epoch()) return;
   const Address entrance =
       append.timeouts == 0
@@ -286,9 +300,11 @@ void Appends::send_to_new_primary(Append& append) {
 
 void Appends::on_reply(const wire::ShardAppendReply& reply) {
   Append* append = slots_.find(reply.route.token);
-  if (append != nullptr && append->stage == Stage::kAsking) return on_answer_to_question(*append, reply);
+  if (append == nullptr)
+    return meters_.doubts().on_answer(reply.route.token, reply.status, reply.epoch_offset);
+  if (append->stage == Stage::kAsking) return on_answer_to_question(*append, reply);
   // Once it is accepted, another answer could only say the same, or call its own record a duplicate.
-  if (append == nullptr || append->stage != Stage::kSent || append->sends == 0) return;
+  if (append->stage != Stage::kSent || append->sends == 0) return;
   context_.env.trace.request("accepted", context_.env.self, append->token, context_.env.now);
   // One with links may be late through no fault of its gateway.
   if (append->gateway != Address() && reply.route.replica != append->gateway && append->further_tags == 0)
@@ -607,7 +623,7 @@ void Appends::on_timer(Append& append) {
                                          : append.met_stalled_link ? "the shard of a further tag"
                                                                    : text("shard ", append.shard));
     refusal.maybe_applied = append.sends > 0;
-    end_metering(append, refusal.maybe_applied);
+    leave_in_doubt(append);
     return refuse(append, refusal);
   }
   if (append.stage == Stage::kLooking) return send_anew(append);
@@ -682,7 +698,7 @@ void Appends::close(Append& append) {
 
 void Appends::abandon(Token token, const std::optional<Refusal>& refusal) {
   Append& append = slots_.in_slot_of(token);
-  end_metering(append, append.sends > 0);
+  leave_in_doubt(append);
   context_.clients.abandon(append.caller, refusal, append.sends > 0);
   close(append);
 }
@@ -695,7 +711,7 @@ void Appends::poll() {
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
   for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_}) {
     credits->shed(slots_, [&](Append& append) {
-      end_metering(append, append.sends > 0);
+      leave_in_doubt(append);
       context_.clients.put_off(append.caller, append.shard, append.sends > 0);
       close(append);
     });

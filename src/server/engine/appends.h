@@ -129,6 +129,7 @@ class Appends {
     TagKey tag;
     SeqNum since;  // As in wire::ShardAppend.
     SeqNum tail_at_start;
+    Offset ordered_before;   // Its shard's length, when it was first sent.
     uint64_t compacted = 0;  // Erasures, when it got its token.
     std::optional<SeqNum> if_last;
   };
@@ -150,7 +151,8 @@ class Appends {
     return append.further_tags <= kMaxAlsoTags ? linked_credits_ : batch_credits_;
   }
   [[gnu::noinline]] static void begin_metering(Append& append, Meter& meter);
-  [[gnu::noinline]] static void end_metering(Append& append, bool may_be_stored);
+  [[gnu::noinline]] static void end_metering(Append& append, bool is_stored);
+  [[gnu::noinline]] void leave_in_doubt(Append& append);
   [[gnu::noinline]] void refuse_for_quota(Append& append);
   void on_reply(const wire::ShardAppendReply& reply);
   void on_barrier(Append& append);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kReportInterval = 200ms;
 constexpr Duration kUrgentInterval = 4ms;
+constexpr Duration kReviewInterval = 20ms;
 constexpr Duration kPatience = 2s;
 // By then the metalog has what the leader had told.
 constexpr Duration kFilingTime = 500ms;
@@ -42,7 +43,20 @@ uint64_t Meters::report_to_await(const Meter& meter) {
 
 Time Meters::patient_until() const { return (report_.tenants.empty() ? env_.now : gathered_at_) + kPatience; }
 
+void Meters::charge(TenantId tenant, uint64_t size_bytes) {
+  if (Meter* meter = find(tenant)) meter->unreported.appended_bytes += size_bytes;
+}
+
+Time Meters::work() {
+  if (env_.now >= review_at_) {
+    doubts_.review(feed_.state(), env_.now);
+    review_at_ = env_.now + kReviewInterval;
+  }
+  return std::min(report(), doubts_.empty() ? kNever : review_at_);
+}
+
 bool Meters::hand_over() {
+  doubts_.charge_all_that_may_be_stored();
   is_urgent_ = std::ranges::any_of(meters_, [](const auto& item) { return item.second.unfiled_bytes() > 0; });
   return !is_urgent_ || env_.now >= patient_until();
 }

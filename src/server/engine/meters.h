@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/wire/admin.h"
+#include "server/engine/doubts.h"
 #include "server/engine/meter.h"
 #include "server/ordering/feed.h"
 
@@ -26,9 +27,12 @@ class Meters {
   Time patient_until() const;
   // For an engine that is stopping. True once it has no count left to hand over.
   bool hand_over();
-  Time poll() { return meters_.empty() && !is_urgent_ ? kNever : report(); }
+  Doubts& doubts() { return doubts_; }
+  Time poll() { return meters_.empty() && !is_urgent_ && doubts_.empty() ? kNever : work(); }
 
  private:
+  void charge(TenantId tenant, uint64_t size_bytes);
+  Time work();
   Time report();
   bool gather();
   uint64_t token() const;
@@ -37,6 +41,8 @@ class Meters {
   const Feed& feed_;
   std::pair<IncarnationId, MetaIndex> version_;
   std::map<TenantId, Meter> meters_;
+  Doubts doubts_{std::bind_front(&Meters::charge, this)};
+  Time review_at_{};
   wire::UseReport report_{env_.boot};  // It has tenants while it awaits its answer.
   bool is_urgent_ = false;
   Time gathered_at_{};

@@ -236,6 +236,56 @@ TEST_F(TenantQuotas, UsageIsCountedOnceThoughAnswersAreLostAndOutlastsAPowerLoss
   EXPECT_EQ(fresh.call(record("acme/plain")).error, ErrorCode::kDiskFull);
 }
 
+// The parameter says whether the shard's primary is among the replicas that are down.
+struct QuotasInAnOutage : TenantQuotas, testing::WithParamInterface<bool> {
+  QuotasInAnOutage() : TenantQuotas({.shards = 1, .engines = 3, .network_repeats = false}) { limit_bytes(); }
+
+  void expect_what_is_stored_to_count() {
+    ASSERT_TRUE(cluster.settle());
+    cluster.run_for(10s);
+    EXPECT_EQ(usage().stored_bytes, engine(0).read("acme/plain").records.size() * kRecordBytes);
+  }
+  void call_in_vain() {
+    for (int id = 0; id < 5; ++id) {
+      const Append call = record("acme/plain");
+      for (size_t repeat = 0; repeat < 6; ++repeat) EXPECT_FALSE(acme[repeat % 3].call(call, 200ms).ok());
+    }
+  }
+
+  const std::vector<Node*> down{cluster.followers(0)[0],
+                                GetParam() ? &cluster.primary(0) : cluster.followers(0)[1]};
+};
+
+INSTANTIATE_TEST_SUITE_P(WithThePrimary, QuotasInAnOutage, testing::Bool());
+
+TEST_P(QuotasInAnOutage, CountOnlyWhatIsStoredAfterAPause) {
+  for (const Node* node : down) node->pause();
+  call_in_vain();
+  for (const Node* node : down) node->resume();
+  expect_what_is_stored_to_count();
+}
+
+TEST_P(QuotasInAnOutage, CountOnlyWhatIsStoredAfterACrash) {
+  for (const Node* node : down) node->crash();
+  call_in_vain();
+  for (const Node* node : down) node->boot();
+  expect_what_is_stored_to_count();
+}
+
+TEST_F(TenantQuotas, AppendsThatNobodyWaitsForCountWhetherOrNotTheirAnswersCome) {
+  limit_bytes();
+  for (const bool drops : {false, true}) {
+    const size_t filter = drops ? cluster.drop({.types = {wire::ShardAppendReply::kType}})
+                                : cluster.hold({.types = {wire::ShardAppendReply::kType}});
+    const Append call = record("acme/plain");
+    for (int repeat = 0; repeat < 3; ++repeat) EXPECT_FALSE(acme[0].call(call, 200ms).ok());
+    network().remove_filter(filter);
+    network().release_held();
+    cluster.run_for(drops ? 10s : 0s);
+    EXPECT_EQ(usage().stored_bytes, (drops ? 2 : 1) * kRecordBytes);
+  }
+}
+
 TEST_F(TenantQuotas, ACrashOfAllNodesHidesAtMostTheSlack) {
   limit_bytes();
   for (int i = 0; i < 50; ++i) ASSERT_TRUE(acme[0].call(record("acme/plain")).ok());
