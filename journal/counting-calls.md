@@ -15,7 +15,15 @@ Under a slow rate a call has half an interval. The dispatcher reads the newest r
 Some runs always take longer, by a long replay or a platform that is cold for each call. The patience for calls that a gateway gave up grows fourfold for the whole function, but with that, a second cold start would bunch four seconds' calls.
 So the exception is for one workflow and one call: none loses two turns in a row. A function that is always slow gets half of its rate, and a second stall can bunch the calls that the first one put back.
 
-After a stall, a second's worth of calls can begin together, beside that second's own. A dispatcher that dies during the stall revokes nothing.
+That still let the last second's calls of a stall begin together, beside the next second's own. So once a call has lost its turn, and the function has answered nothing since it was sent, every call has a second less, which is none unless the rate is slow.
+
+| option | verdict |
+| --- | --- |
+| Always a quarter of a second | Every function that is slower would get half of its rate. |
+| One call at a time after a revocation | A function that is always slow would get one turn a second, whatever its rate. |
+| **No time while the function is silent** | Any answer ends it, and a revoked run answers at once. So one hung call costs about one turn. |
+
+A stall that ends before its first revocation still bunches its own calls, which is up to a second and a quarter's worth. A dispatcher that dies during the stall revokes nothing.
 
 ## A limit takes its predecessor's calls over
 | option | verdict |
@@ -29,7 +37,7 @@ The new gate waits three seconds. By then each other dispatcher has read the lim
 
 At first a call gave its place at one such gate up when it came under a third. The random runs, which now change a limit's prefix, found that in seed 8: a dispatcher that still went by the second gave that place away. So a call keeps all of them.
 
-A rate's reservations aren't taken over, so a new prefix's limit has its first turn after those three seconds, however slow it is.
+A new pace first reads the last reservation of each predecessor, and waits for it if it was made before those three seconds ended. A later one is for the workflows that the predecessor has kept, and would starve the new limit. As within one limit, a faster rate doesn't wait out a slower one's interval. A dispatcher that starts after the change knows of no predecessor.
 
 ## Where this meets other features
 | feature | what happens |

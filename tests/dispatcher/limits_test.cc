@@ -110,7 +110,7 @@ TEST_F(Limited, CallsThatAColdStartHoldsUpDontBeginTogether) {
   cluster.run_for(3s);
   frozen_until = now() + 5s;
   ASSERT_TRUE(await_ends(120, 30s));
-  EXPECT_LE(most_within(1s, "steps"), 25);
+  EXPECT_LE(most_within(1s, "steps"), 16);
 }
 
 TEST_F(Limited, WorkflowsThatAreAlwaysSlowToBeginGetOnUnderARate) {
@@ -132,6 +132,19 @@ TEST_F(Limited, OpenCallsCountUnderTheLimitOfAnotherPrefixThatTakesThemOver) {
   }
   ASSERT_TRUE(await_ends(12, 60s));
   EXPECT_EQ(most_admitted["dhl"], 3);
+}
+
+TEST_F(Limited, ARateWaitsForTheLastStartOfTheLimitThatItTakesOverFrom) {
+  const dispatcher::Limit wide{"ship/", "dhl", 0, 0.1};
+  const dispatcher::Limit narrow{"ship/express/", "dhl", 0, 0.1};
+  begin({wide});
+  start_many("ship/express/", 3, {.limit = "dhl"});
+  ASSERT_TRUE(await_ends(1));
+  change({wide, narrow});
+  ASSERT_TRUE(await_ends(2, 60s));
+  change({wide});
+  ASSERT_TRUE(await_ends(3, 60s));
+  EXPECT_EQ(most_within(7s, "dhl"), 1);
 }
 
 TEST_F(Limited, EachKeyHasTheLimitToItselfAndLeavesNothingBehind) {

@@ -270,7 +270,7 @@ void Calls::close_finished_calls() {
           partition != nullptr && partition->is_whole() && !partition->table().find(open.target.id);
       if (has_ended) open.over_since = std::min(open.over_since, now);
       if (!open.is_lingering && now >= open.lingers_from) open.is_lingering = route.line.begin_lingering(now);
-      if (now >= open.late_from) revoke_if_late(route, open);
+      revoke_if_late(route, open);
       if (open.doubtful) continue;
       if (open.runner ? !errands_.await(*open.runner) : has_runner) {
         astray.push_back(number);
@@ -288,16 +288,22 @@ void Calls::close_finished_calls() {
   }
 }
 
-// Calls that a cold start has held up would all begin their steps together.
+// Calls that a cold start has held up would all begin their steps together. Once one is late, and the
+// function has answered nothing since, the others lose the second that would let them begin in a bunch.
 void Calls::revoke_if_late(Route& route, Open& open) {
+  const bool is_stalled = route.late_call_began > route.answered_at;
+  if (context_.now() + (is_stalled ? Limits::kLeastTimeToBegin : 0s) < open.late_from) return;
   open.late_from = kNever;
-  const auto done = [this, name = route.name, number = open.call.number,
+  const auto done = [this, name = route.name, number = open.call.number, began = open.began,
                      id = open.target.id](Beginning found) {
     if (found == Beginning::kRevoked && late_.size() == kMostLate) late_.clear();
     if (found == Beginning::kRevoked) late_.insert(id);
     const auto known = routes_.find(name);
-    if (found == Beginning::kUnknown && known != routes_.end() && known->second.open.contains(number))
-      known->second.open.at(number).late_from = context_.now();
+    if (known == routes_.end()) return;
+    Route& current = known->second;
+    if (found == Beginning::kRevoked) current.late_call_began = std::max(current.late_call_began, began);
+    if (found == Beginning::kUnknown && current.open.contains(number))
+      current.open.at(number).late_from = context_.now();
   };
   revoke_unless_begun(context_, open.target.id, open.call.admitted, open.call.time_ms + 1, done);
 }
@@ -507,6 +513,7 @@ void Calls::send(Route& route, Open& open) {
   open.began = context_.now();
   open.timeout = call.function->timeout;
   deadlines_.emplace_hint(deadlines_.end(), Deadline{open.began + open.timeout, call.number}, &route);
+  revoke_if_late(route, open);
   const auto done = [this, &route, number = call.number](const Answer& answer) {
     on_reply(route, number, answer);
   };

@@ -94,7 +94,9 @@ class Calls {
     LateStarts late_starts;
     Borrowing borrowing;
     Time quiet_until{};
-    Time repeats_at{};  // The calls that were repeated for other code have used up the time until then.
+    Time answered_at{};
+    Time late_call_began{};  // The last one that has lost its turn under a rate.
+    Time repeats_at{};       // The calls that were repeated for other code have used up the time until then.
     uint64_t calls = 0;
     uint64_t failures = 0;
     uint64_t refusals = 0;

@@ -73,6 +73,7 @@ void Calls::hang_up(Open& open, uint64_t number) {
 void Calls::on_reply(Route& route, uint64_t number, const Answer& answer) {
   const Time now = context_.now();
   Open& open = route.open.at(number);
+  route.answered_at = now;
   if (!open.runner) reach_.note_call(route.name, answer.has_come_over_http());
   settle_loans(route, open, answer);
   route.line.throttle.pause_until(now + std::min(answer.retry_after, kLongestPause));

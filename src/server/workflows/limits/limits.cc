@@ -15,7 +15,6 @@ constexpr Duration kSweepPeriod = 250ms;
 constexpr Duration kTimeToFollow = 3s;
 // So long may a loan, or a lost dispatcher's statement of loans, outlast a call's timeout.
 constexpr Duration kAfterTimeout = 3 * kTimeToBorrow;
-constexpr Duration kLeastTimeToBegin = 1s;
 
 std::string pool_name(uint64_t key) { return text(kPoolPrefix, std::hex, key); }
 
@@ -69,7 +68,8 @@ void Limits::set(const std::vector<Limit>& limits) {
   for (auto& [key, gate] : gates_) {
     const std::shared_ptr<Rule> rule = rule_for(gate.rule->limit.prefix, gate.name, hasher_);
     if (rule && key_of(rule->limit.prefix, gate.name) == key) {
-      if (rule->limit.per_second != gate.rule->limit.per_second) gate.pace.reset();
+      if (rule->limit.per_second != gate.rule->limit.per_second || rule->opens_at != gate.rule->opens_at)
+        gate.pace.reset();
       gate.rule = rule;
     } else {
       while (gate.wanted > 0) take_first(gate);
@@ -93,7 +93,9 @@ void Limits::note_predecessors(const std::vector<std::shared_ptr<Rule>>& earlier
   for (const auto& rule : rules_) {
     const auto follow_on = [&](const Limit& other) {
       if (!may_replace(rule->limit, other)) return;
-      rule->predecessors[other.prefix] = over_at;
+      // So long may the other's last start keep this one's first waiting.
+      const auto interval = rule->limit.per_second > 0 ? 1.0s / rule->limit.per_second : 0.0s;
+      rule->predecessors[other.prefix] = over_at + std::chrono::duration_cast<Duration>(interval);
       rule->opens_at = now + kTimeToFollow;
     };
     const Rule* before = find(earlier, rule->limit);
@@ -333,8 +335,13 @@ bool Limits::may_give_places(const Gate& gate) const {
 }
 
 void Limits::begin_pace(Gate& gate) {
-  if (const double per_second = gate.rule->limit.per_second; per_second > 0 && !gate.pace)
-    gate.pace.emplace(context_, text(wire::kDispatchersPrefix, pool_name(gate.key)), per_second);
+  const Rule& rule = *gate.rule;
+  if (rule.limit.per_second == 0 || gate.pace) return;
+  const auto tag_of = [](uint64_t key) { return text(wire::kDispatchersPrefix, pool_name(key)); };
+  gate.pace.emplace(context_, tag_of(gate.key), rule.limit.per_second);
+  for (const auto& [prefix, until] : rule.predecessors) {
+    if (context_.now() < until) gate.pace->follow(tag_of(key_of(prefix, gate.name)), rule.opens_at);
+  }
 }
 
 void Limits::grant(Gate& gate) {

@@ -19,6 +19,8 @@ class Limits {
   struct Gate;
 
  public:
+  static constexpr Duration kLeastTimeToBegin = 1s;
+
   struct Waiter {
     auto operator<=>(const Waiter&) const = default;
 

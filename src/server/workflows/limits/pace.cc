@@ -24,6 +24,11 @@ double reserved_until_ms(const client::Record& reservation) {
   return static_cast<double>(json::View::of(reservation.data)["until_us"].count()) / 1000;
 }
 
+void Pace::follow(std::string tag, Time until) {
+  predecessors_.push_back(std::move(tag));
+  taken_over_ms_ = static_cast<double>(context_.log_time_ms()) + (until - context_.now()) / 1.0ms;
+}
+
 uint32_t Pace::batch() const { return static_cast<uint32_t>(std::max(kBatchMs / interval_ms_, 1.0)); }
 
 bool Pace::has_starts() const {
@@ -58,26 +63,39 @@ void Pace::reserve(size_t wanted) {
   read_last(std::min<size_t>(wanted, batch()));
 }
 
+// A limit that has been raised needn't wait out the old interval.
+double Pace::free_from_ms(const client::Record& reservation) const {
+  const bool was_slower =
+      json::View::of(reservation.data)["interval_us"].count() > microseconds_of(interval_ms_);
+  return was_slower ? 0 : reserved_until_ms(reservation);
+}
+
 void Pace::read_last(uint32_t count) {
   const auto on_page = [this, count](const Reply<client::Page>& page) {
     if (!page && page.error().code != ErrorCode::kTrimmed) {
       context_.note_error(page.error());
       return give_up(Context::kPause);
     }
+    const auto record = page ? page->first() : std::nullopt;
+    if (!predecessors_.empty()) {
+      // A later reservation is for the workflows that it has kept.
+      if (record && static_cast<double>(record->time_ms) <= taken_over_ms_)
+        not_before_ms_ = std::max(not_before_ms_, free_from_ms(*record));
+      predecessors_.pop_back();
+      return read_last(count);
+    }
     const auto now_ms = static_cast<double>(context_.log_time_ms());
     double begin_ms = std::max(now_ms - kHeadStartMs, not_before_ms_);
-    if (const auto record = page ? page->first() : std::nullopt) {
+    if (record) {
       last_ = record->seq;
-      const auto reserved = json::View::of(record->data);
-      // A limit that has been raised needn't wait out the old interval.
-      if (reserved["interval_us"].count() <= microseconds_of(interval_ms_))
-        begin_ms = std::max(begin_ms, reserved_until_ms(*record));
+      begin_ms = std::max(begin_ms, free_from_ms(*record));
     }
     if (count == 0 || begin_ms <= now_ms + kHorizonMs) return append(count, begin_ms);
     // Chance decides which of those that wait gets the next start.
     give_up(duration_of(begin_ms - now_ms - kHorizonMs) + context_.random.between(0s, 1s));
   };
-  context_.log.read(client::Read::latest(tag_), lifetime_.guard(on_page));
+  const std::string& tag = predecessors_.empty() ? tag_ : predecessors_.back();
+  context_.log.read(client::Read::latest(tag), lifetime_.guard(on_page));
 }
 
 void Pace::append(uint32_t count, double begin_ms) {

@@ -17,6 +17,8 @@ class Pace {
   Pace(Context& context, std::string tag, double per_second)
       : context_(context), tag_(std::move(tag)), interval_ms_(1000 / per_second) {}
 
+  // Its first start also waits for those that another pace has reserved by that time.
+  void follow(std::string tag, Time until);
   // The most that it reserves at once.
   uint32_t batch() const;
   // Does nothing while it has starts left, or before `next_change`.
@@ -33,6 +35,7 @@ class Pace {
 
  private:
   bool has_starts() const;
+  double free_from_ms(const client::Record& reservation) const;
   void read_last(uint32_t count);
   void append(uint32_t count, double begin_ms);
   void give_up(Duration pause);
@@ -40,6 +43,8 @@ class Pace {
   Context& context_;
   const std::string tag_;
   const double interval_ms_;
+  std::vector<std::string> predecessors_;  // Their tags, until they have been read.
+  double taken_over_ms_ = 0;
   uint32_t left_ = 0;
   double next_start_ms_ = 0;
   double not_before_ms_ = 0;
