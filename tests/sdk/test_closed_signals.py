@@ -59,6 +59,20 @@ class ClosedSignals(Stories):
         self.call(copy, "closing_till")
         self.assert_ends(copy, result=0)
 
+    @story("blocking")
+    def test_copies_stay_closed_if_an_operator_has_closed_after_the_workflow(self, id):
+        self.assertTrue(workflow.start(self.client, id))
+        failure = '{"error": "declined", "step": "label", "in_step": false}'
+        self.client.append(id, failure, id="step/label")
+        self.client.append(id, '{"workflow_format": 7}', id="workflow/closed")
+        self.client.append(id, '{"in_step": false}', id="step/$close signals 1")
+        self.assertTrue(workflow.close_signals(self.client, id))
+        for _ in range(2):
+            self.client.append(id, failure, id="result", release="workflow")
+            self.assert_refuses(id := workflow.restart(self.client, id, force=True))
+            self.client.append(id, failure, id="step/label")
+            self.client.append(id, '{"in_step": false}', id="step/$close signals 1")
+
     @story()
     def test_a_signal_between_the_last_poll_and_a_closing_from_outside_is_taken(self, id):
         workflow.start(self.client, id, [False, 0])

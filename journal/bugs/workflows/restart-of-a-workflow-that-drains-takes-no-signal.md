@@ -8,6 +8,6 @@
 
 **Fix:** Such a note is left out if the workflow has a step of `close_signals`, unless it has `from_outside`, which the engine now writes. Marking the SDKs' notes instead would have missed those of 0.6.0.
 
-**Cost:** If both the workflow and an operator have closed the signals after the cut, and the workflow was first or the engine was 0.6.0's, the copy's are open until it closes them.
+**Cost:** If an operator has closed the signals through an engine of 0.6.0, after the cut, and the workflow has closed them too, the copy's are open until it closes them. That engine's note is the same as the workflow's own.
 
 **Test:** The case of this name, and `Copies.TakeSignalsUntilTheyGetToTheWorkflowsOwnClosing`.

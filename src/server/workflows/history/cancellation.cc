@@ -1,6 +1,7 @@
 #include "common/base/json_view.h"
 #include "common/wire/workflow.h"
 #include "server/workflows/history/erased_workflows.h"
+#include "server/workflows/history/history_copy.h"
 #include "server/workflows/history/notes.h"
 #include "server/workflows/history/request_parts.h"
 #include "server/workflows/history/untaken_signals.h"
@@ -34,11 +35,14 @@ std::optional<client::Error> refusal_for(const Addressee& to, const Standing& st
   return std::nullopt;
 }
 
-// Another caller's note with this ID will do too. The value is false if it comes too late.
-void append_once(Log& log, const Addressee& to, Bytes id, Bytes data, const Callback<bool>& done) {
+// Another caller's note with this ID will do too, unless there is `if_taken`. The value is false if it comes
+// too late.
+void append_once(Log& log, const Addressee& to, Bytes id, Bytes data, const Callback<bool>& done,
+                 const std::function<void()>& if_taken = nullptr) {
   log.append_one({.tag = to.id, .data = data, .id = id, .passed = to.passed, .hold = Hold::kHoldIfNew},
-                 [done](const Appended& reply) {
-                   if (reply || reply.error().code == ErrorCode::kIdReused) return done(true);
+                 [done, if_taken](const Appended& reply) {
+                   if (reply) return done(true);
+                   if (reply.error().code == ErrorCode::kIdReused) return if_taken ? if_taken() : done(true);
                    is_too_late(reply.error()) ? done(false) : done(reply.error());
                  });
 }
@@ -258,7 +262,8 @@ void close_signals(Log& log, const Addressee& to, const Callback<bool>& done) {
     if (standing->state == State::kEnded) return done(false);
     if (const auto refusal = refusal_for(to, *standing)) return done(*refusal);
     // An earlier SDK's checkpoint would release this record, so that SDK must refuse the history.
-    append_once(log, to, kClosedId, R"({"workflow_format":7,"from_outside":true})", done);
+    append_once(log, to, kClosedId, R"({"workflow_format":7,"from_outside":true})", done,
+                [&log, to, done] { append_once(log, to, kClosedAgainId, "{}", done); });
   });
 }
 

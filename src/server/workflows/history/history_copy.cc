@@ -98,6 +98,7 @@ class Copier {
     if (name.starts_with("alarm/")) alarms_.emplace(name, record.seq);
     if (const std::string version = version_of(record); !version.empty()) traits_.version = version;
     was_cancelled_ |= name == kCancelId;
+    was_closed_again_ |= name == kClosedAgainId;
     own_.push_back({name, &record});
   }
 
@@ -284,6 +285,7 @@ class Copier {
   // Until then it may need a signal that the original never got to wait for.
   bool stays_closed(const Record& note) const {
     const auto fields = View::of(note.data);
+    if (was_closed_again_) return true;
     if (fields["at_end"].exists()) return false;
     const auto closes = [](const Step& it) { return it.name.starts_with(kClosingStepPrefix); };
     return note.seq < cut_ || fields["from_outside"].exists() || std::ranges::none_of(steps(), closes);
@@ -298,6 +300,7 @@ class Copier {
       if (record == step->first_call && record->seq < cut_ && is_resumed(*step) && !step->is_abandoned())
         place_closed_claim(name, *record);
     } else if (name.starts_with(wire::kSignalPrefix) || (name == kClosedId && stays_closed(*record)) ||
+               name == kClosedAgainId ||
                (record->seq < cut_ && begins_with_any(name, {"patch/", "old/", "wait/"}))) {
       place(record->seq, name, record->data);
     } else if (record->seq < cut_ && begins_with_any(name, {"sleep/", "deadline/"})) {
@@ -336,6 +339,7 @@ class Copier {
   RecordedSteps steps_;
   const Record* result_ = nullptr;
   bool was_cancelled_ = false;
+  bool was_closed_again_ = false;
   // The first time that it signalled or started another workflow, and that it signalled itself.
   uint64_t reached_out_ = UINT64_MAX;
   uint64_t signalled_itself_ = UINT64_MAX;

@@ -13,6 +13,9 @@
 
 namespace metalog::dispatcher {
 
+// An operator has closed signals that were closed already, so a copy's stay closed too.
+inline constexpr Bytes kClosedAgainId = "workflow/reclosed";
+
 struct HistoryCopy {
   struct Record {
     std::string id;
