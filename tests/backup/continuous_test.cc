@@ -173,12 +173,18 @@ TEST_F(Continuous, SoonMissesOneLostObjectOfMany) {
   expect_exact_point();
 }
 
-TEST_F(Continuous, ReadsEveryObjectWithinHalfOfItsKeep) {
+struct DamagedObject : Continuous, testing::WithParamInterface<uint64_t> {
+  DamagedObject() : Continuous({.seed = story_seed(1), .shards = 4}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(OfAnyAge, DamagedObject, testing::Values(10, 40, 70));
+
+TEST_P(DamagedObject, IsFoundWithinHalfOfTheBackupsKeep) {
   continuous.keep = 200 * continuous.interval;
   add_copier();
   for (int round = 0; round < 100; ++round, cluster.run_for(continuous.interval))
     append(cluster.tag_on(0), 1);
-  bucket.objects.at("life-1/stream-0/" + backup::name_of(20)).back() ^= 1;
+  bucket.objects.at("life-1/stream-0/" + backup::name_of(GetParam())).back() ^= 1;
   cluster.run_for(continuous.keep * 6 / 10);
   EXPECT_EQ(lives(), 2);
   expect_exact_point();
