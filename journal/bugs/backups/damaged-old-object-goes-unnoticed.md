@@ -10,4 +10,4 @@
 
 **Cost:** By default the backup is read twice a day, at up to 1.6 MiB a second for each stream. Damage can still go unnoticed for twelve hours, and longer in a stream of over 70 GB or one whose node restarts.
 
-**Test:** `Continuous.ReadsEveryObjectWithinHalfOfItsKeep`, and the case of this name.
+**Test:** `OfAnyAge/DamagedObject.IsFoundWithinHalfOfTheBackupsKeep/*`, and the case of this name.
