@@ -5,11 +5,9 @@
 namespace metalog::engine {
 
 void Reads::sleep(Read& read, const Validity& validity, SeqNum snapshot) {
-  slots_.rename(read);
+  forget_fetches(read);
   read.query.after = snapshot;
-  read.tries = {};
   read.waited = true;
-  credits_.cancel(read.loan);
   slots_.set_timer(read, read.query.wait_until);
   waiters_.expect(read.shard);
   const Offset length = context_.state().shard(read.shard).ordered.length;

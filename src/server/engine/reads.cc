@@ -91,7 +91,7 @@ void Reads::begin(Read& read, Bytes id) {
   read.barrier_length = {};
   read.compacted = context_.state().erasures().compacted();
   read.stage = Stage::kAwaitsBarrier;
-  read.hot = read.waited = read.answered = false;
+  read.hot = read.waited = read.probes = read.answered = false;
   const bool is_ordered = !read.query.needs_barrier(context_);
   if (is_ordered && (read.append != 0 || !read.query.must_hear_of_erasures()))
     return pin(read) ? fetch(read) : void();
@@ -162,7 +162,8 @@ void Reads::fetch(Read& read) {
   // A replica that is cut off from the sequencers may never get to `upto`, and still be able to vouch for it.
   const bool may_wait = read.stage != Stage::kAwaitsBarrier && !(query.upto && read.tries.count % 2 == 0);
   // A check has no client that could hold a permit.
-  const bool large = read.caller.large_page || read.append != 0;
+  const bool has_permit = read.caller.large_page && !read.probes;
+  const bool large = has_permit || read.append != 0;
   wire::Fetch& request = request_;
   request.shard = read.shard;
   request.tenant = read.caller.tenant;
@@ -172,10 +173,12 @@ void Reads::fetch(Read& read) {
   request.min_through = may_wait ? query.least : SeqNum();
   request.limit = read.is_by_id() ? 0 : query.limit;
   request.limit_bytes = large && !read.seeks_missing() ? uint32_t{wire::kPageBytes} : kSmallPageBytes;
+  if (read.probes) request.limit_bytes = kProbeBytes;
   request.backward = query.backward;
   request.follows = read.follows;
   request.id = read.id ? Bytes(*read.id) : Bytes();
-  const Time retry_at = context_.router.aim(request, read.token, read.tries, read.hot);
+  const Token token = has_permit ? page_token_of(read) : read.token;
+  const Time retry_at = context_.router.aim(request, token, read.tries, read.hot);
   if (large || !merger_.join(request, context_.env.now)) {
     context_.router.send(request, read.tries);
     return set_timer(read, retry_at);
@@ -204,7 +207,12 @@ void Reads::fetch(Read& read) {
 
 void Reads::on_reply(const wire::FetchReply& reply) {
   Read* read = slots_.find(reply.route.token);
-  if (read == nullptr || read->tries.count == 0) return;
+  if (read == nullptr) {
+    read = slots_.find(reply.route.token, &Read::page_token);
+    if (read == nullptr) return;
+    if (reply.status == wire::FetchStatus::kOk) read->stage = Stage::kFetching;  // It needs no permit now.
+  }
+  if (read->tries.count == 0) return;
   silent_.note_reply(read->shard, reply);
   // A fetch in line for the disk gives its credit back too, or reads from memory would wait behind it.
   credits_.repay(read->loan, reply.route.congested);
@@ -235,7 +243,7 @@ void Reads::judge(Read& read, const wire::FetchReply& reply) {
   CHECK(read.stage == Stage::kFetching);
   if (reply.status == wire::FetchStatus::kTooLarge && read.seeks_missing()) return check_only_last(read);
   // Any other check asks for a large page anyway.
-  if (reply.status == wire::FetchStatus::kTooLarge && read.append == 0) return fetch_large_page(read);
+  if (reply.status == wire::FetchStatus::kTooLarge && read.append == 0) return on_small_answer(read, reply);
   const State& state = context_.state();
   const Query& query = read.query;
   if (may_have_outlived_erasure(reply, state.erasures(), read.compacted)) return fetch_afresh(read);
@@ -262,8 +270,8 @@ void Reads::accept(Read& read, const wire::FetchReply& reply, const Excerpt& exc
   if (reply.status == wire::FetchStatus::kTrimmed) return refuse_as_trimmed(read, reply);
   if (read.text && has_foreign_record(excerpt, *read.text))
     return refuse(read, {wire::ErrorCode::kInvalid, std::string(kForeignKeyRefusal)});
-  if (excerpt.more && !read.caller.large_page && read.query.limit > 1 && excerpt.count < read.query.limit)
-    return fetch_large_page(read);
+  if (excerpt.more && reply.route.token != read.page_token && excerpt.count < read.query.limit)
+    return on_small_answer(read, reply);
   CHECK(excerpt.last <= snapshot);
   if (excerpt.items.empty() && read.query.waits(context_.env.now)) return sleep(read, validity, snapshot);
   if (!read.waited) latencies_.add(context_.env.now - read.caller.began);
@@ -324,23 +332,49 @@ void Reads::fetch_again(Read& read) {
   set_timer(read, context_.router.retry_time(read.tries));
 }
 
+// If it has overtaken the large page, that may be lost or wait at a busier replica.
+void Reads::on_small_answer(Read& read, const wire::FetchReply& reply) {
+  if (read.page_token == 0) {
+    forget_fetches(read);
+  } else {
+    slots_.rename(read);
+    read.tries.go_on_with(reply.route.replica);
+  }
+  fetch_large_page(read);
+}
+
 void Reads::fetch_large_page(Read& read) {
-  // A small fetch shows when a silent shard is back.
-  if (silent_.has(read.shard)) {
+  read.probes = silent_.has(read.shard);
+  if (read.probes) {
     context_.clients.return_permit(read.caller);
   } else if (!context_.clients.permit_large_page(read.caller)) {
     read.stage = Stage::kWantsPermit;
     return set_timer(read, context_.clients.next_permit_try(read.caller));
   }
-  fetch_afresh(read);
+  read.stage = Stage::kFetching;
+  fetch(read);
+}
+
+Token Reads::page_token_of(Read& read) {
+  if (read.page_token == 0) {
+    read.page_token = read.token;
+    slots_.rename(read);
+  }
+  return read.page_token;
+}
+
+void Reads::forget_fetches(Read& read) {
+  slots_.rename(read);
+  read.page_token = 0;
+  read.probes = false;
+  read.compacted = context_.state().erasures().compacted();
+  credits_.cancel(read.loan);
+  read.tries = {};
 }
 
 void Reads::fetch_afresh(Read& read) {
-  slots_.rename(read);
-  read.compacted = context_.state().erasures().compacted();
-  credits_.cancel(read.loan);
+  forget_fetches(read);
   read.stage = Stage::kFetching;
-  read.tries = {};
   fetch(read);
 }
 
@@ -361,7 +395,11 @@ void Reads::on_timer(Read& read) {
   if (!context_.router.may_hedge(read.tries))
     return set_timer(read, context_.env.peers.next_try(read.tries.sent_at));
   if (read.tries.answer == Tries::Answer::kNone) silent_.note_timeout(read.shard);
-  read.caller.large_page&& silent_.has(read.shard) ? fetch_large_page(read) : fetch(read);
+  if (read.page_token != 0) {
+    read.probes = true;
+    if (silent_.has(read.shard)) context_.clients.return_permit(read.caller);
+  }
+  fetch(read);
 }
 
 void Reads::refuse(Read& read, const Refusal& refusal) {
@@ -372,6 +410,7 @@ void Reads::refuse(Read& read, const Refusal& refusal) {
 void Reads::close(Read& read) {
   if (read.stage == Stage::kSleeping) stop_sleeping(read);
   credits_.cancel(read.loan);
+  read.page_token = 0;
   read.id.reset();
   read.text.reset();
   slots_.release(read);

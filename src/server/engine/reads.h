@@ -93,8 +93,10 @@ class Reads {
     bool peeks = false;      // Its limit is 0, so it fetches a record only to tell whether there is one.
     bool follows = false;
     bool waited = false;
+    bool probes = false;        // It fetches next to nothing, to learn who could give its large page.
     bool answered = false;      // Before its barrier.
     uint32_t waiter_place = 0;  // While it sleeps.
+    Token page_token = 0;       // All its fetches of one large page have this, so a late answer counts too.
     std::unique_ptr<std::string> id;
     // The tag, if its key could be another's too, or can't be computed before the founding.
     std::unique_ptr<std::string> text;
@@ -121,8 +123,11 @@ class Reads {
   [[gnu::noinline]] void check_only_last(Read& read);
   [[gnu::noinline]] void refuse_as_trimmed(Read& read, const wire::FetchReply& reply);
   [[gnu::noinline]] void fetch_again(Read& read);
+  [[gnu::noinline]] void on_small_answer(Read& read, const wire::FetchReply& reply);
   [[gnu::noinline]] void fetch_large_page(Read& read);
+  [[gnu::noinline]] Token page_token_of(Read& read);
   // Answers to its earlier fetches are ignored.
+  void forget_fetches(Read& read);
   [[gnu::noinline]] void fetch_afresh(Read& read);
   [[gnu::noinline]] void on_timer(Read& read);
   void set_timer(const Read& read, Time due);

@@ -10,8 +10,17 @@
 
 namespace metalog::engine {
 
+// A large page that is late is most likely in a queue, which another would only lengthen. So it is followed
+// by a probe, a fetch of so little, and is asked for again only from a replica whose answer overtakes it.
+inline constexpr uint32_t kProbeBytes = kKiB;
+
 // The tries at one fetch.
 struct Tries {
+  void go_on_with(Address answerer) {
+    replica = answerer;
+    answer = Answer::kTooOld;
+  }
+
   Address replica{};  // The latest one's.
   Time sent_at;
   TenantId tenant{};

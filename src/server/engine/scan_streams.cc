@@ -89,9 +89,18 @@ void ScanStreams::release(Token stream, bool may_continue) {
   if (entry.stream->taken_bytes() > 0) item_bytes_ = entry.stream->item_bytes();
   if (!may_continue) return close(entry);
   entry.scan = 0;
+  entry.has_yielded = false;
   idle_.push_back(stream);
   entries_.set_timer(entry, context_.env.now + kIdleLife);
   shed();
+}
+
+bool ScanStreams::keep_without_permit(Token stream) {
+  size_t held_bytes = 0;
+  entries_.for_each([&](const Entry& entry) {
+    if (entry.has_yielded && entry.token != stream) held_bytes += entry.stream->held_bytes();
+  });
+  return entry_at(stream).has_yielded = held_bytes < ahead_bytes_;
 }
 
 // Many reads never ask for a second page, so the stream that has served least goes first.
@@ -148,10 +157,11 @@ void ScanStreams::begin_fetch(Way& way, Token stream, ShardId shard) {
 
 void ScanStreams::end_fetch(Way& way, Part& part) {
   credits_.cancel(part.loan);
+  part.page_token = 0;
   way.parts.release(part);
 }
 
-void ScanStreams::send(Way& way, Part& part) {
+void ScanStreams::send(Way& way, Part& part, bool probes) {
   ++fetches_;
   if (&way == &bulk_) {
     context_.router.keep_direct_connections();
@@ -159,7 +169,14 @@ void ScanStreams::send(Way& way, Part& part) {
   }
   wire::Fetch request = at(part.stream).fetch_for(part.shard);
   request.tenant = entry_at(part.stream).tenant;
-  way.parts.set_timer(part, way.router.fetch(request, part.token, part.tries));
+  probes &= request.limit_bytes > kSmallPageBytes;
+  if (probes && part.page_token == 0) {
+    part.page_token = part.token;
+    way.parts.rename(part);
+  }
+  if (probes) request.limit_bytes = kProbeBytes;
+  const Token token = probes || part.page_token == 0 ? part.token : part.page_token;
+  way.parts.set_timer(part, way.router.fetch(request, token, part.tries));
 }
 
 // A late answer has no part any more, and doesn't name its shard.
@@ -176,6 +193,8 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
   Way& way = pool_of(reply.route.token) == Pool::kBulkScans ? bulk_ : usual_;
   if (!reply.from_disk) way.peers.answered(reply.route.replica, reply.route.sent);
   Part* part = way.parts.find(reply.route.token);
+  const bool is_probes = part != nullptr && part->page_token != 0;
+  if (part == nullptr) part = way.parts.find(reply.route.token, &Part::page_token);
   if (&way == &bulk_) end_silence(part, reply.route.replica);
   if (part == nullptr || part->loan.state == Loan::State::kWaiting) return;
   silent_.note_reply(part->shard, reply);
@@ -183,6 +202,12 @@ void ScanStreams::on_reply(const wire::FetchReply& reply) {
   Entry* entry = entries_.find(part->stream);
   if (entry == nullptr) return end_fetch(way, *part);
   if (!way.router.on_reply(reply, part->tries)) return;
+  if (is_probes) {
+    if (reply.status == wire::FetchStatus::kUnavailable) return;
+    way.parts.rename(*part);
+    part->tries.go_on_with(reply.route.replica);
+    return send(way, *part);
+  }
   if (may_have_outlived_erasure(reply, context_.state().erasures(), part->compacted)) {
     begin_fetch(way, part->stream, part->shard);
     return end_fetch(way, *part);
@@ -214,7 +239,7 @@ void ScanStreams::on_timer(Way& way, Part& part) {
     return way.parts.set_timer(part, way.peers.next_try(part.tries.sent_at));
   ++hedges_;
   if (part.tries.answer == Tries::Answer::kNone) silent_.note_timeout(part.shard);
-  send(way, part);
+  send(way, part, true);
 }
 
 void ScanStreams::poll(std::vector<Token>& scans) {

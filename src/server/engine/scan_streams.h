@@ -22,6 +22,8 @@ class ScanStreams {
   Token acquire(Token scan, const Caller& caller, const Selection& selection, SeqNum from);
   ScanStream& at(Token stream) { return *entry_at(stream).stream; }
   void release(Token stream, bool may_continue);
+  // Whether a scan that gives its permit back may keep what its stream has and has asked for.
+  [[nodiscard]] bool keep_without_permit(Token stream);
   // Asks for what the stream lacks. One that is being paged through reads ahead, by at most `most_span`. True
   // if it can move on without any answer.
   bool fetch(Token stream, uint64_t most_span);
@@ -42,6 +44,7 @@ class ScanStreams {
     uint64_t erasures = 0;  // How many there were when it began.
     bool continued = false;
     bool answered = false;  // In this turn.
+    bool has_yielded = false;
     std::optional<ScanStream> stream;
   };
 
@@ -53,6 +56,7 @@ class ScanStreams {
     uint64_t compacted = 0;  // Erasures, when it began.
     Tries tries;
     Loan loan;
+    Token page_token = 0;  // Of its fetches, once probes have `token`.
   };
 
   struct Way {
@@ -64,7 +68,7 @@ class ScanStreams {
   Entry& entry_at(Token stream);
   void read_ahead(ScanStream& stream, uint64_t most_span) const;
   void begin_fetch(Way& way, Token stream, ShardId shard);
-  void send(Way& way, Part& part);
+  void send(Way& way, Part& part, bool probes = false);
   void end_fetch(Way& way, Part& part);
   void end_silence(const Part* part, Address replica);
   void on_timer(Way& way, Part& part);

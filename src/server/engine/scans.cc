@@ -172,6 +172,11 @@ void Scans::wait_again(Scan& scan) {
 // It answers with what it has, or else waits for the shard with a small page.
 void Scans::yield_permit(Scan& scan) {
   if (scan.count > 0) return finish(scan);
+  // The shard may only be slow, with its answer on the way.
+  if (streams_.keep_without_permit(scan.stream)) {
+    context_.clients.return_permit(scan.caller);
+    return advance(scan);
+  }
   drop_stream(scan);
   begin(scan);
 }

@@ -71,6 +71,11 @@ class Slots {
     const uint32_t index = index_of(token);
     return token != 0 && index < due_.size() && at(index).token == token ? &at(index) : nullptr;
   }
+  // The same for a second token, which the slot has got from `rename` and keeps in that member.
+  T* find(Token token, Token T::*second) {
+    const uint32_t index = index_of(token);
+    return token != 0 && index < due_.size() && at(index).*second == token ? &at(index) : nullptr;
+  }
   // Whatever has that token's slot now.
   T& in_slot_of(Token token) {
     CHECK(index_of(token) < due_.size() && at(index_of(token)).token != 0);

@@ -27,7 +27,9 @@ TEST_F(ScanMemory, ReadsByNumberThatWouldOutgrowItAreRefused) {
   EXPECT_LE(metric("engine_scan_streams") * kShards * kLeastFetchBytes, kMiB / 8);
   network().remove_filter(filter);
   EXPECT_THAT(engine(0).await(reads.front()).seqs(), ElementsAre(first));
-  EXPECT_EQ(engine(0).await(reads.back()).error, ErrorCode::kOverloaded);
+  // Those that are refused make room, so one of the later ones may fit.
+  const auto error_of = [&](const Pending& read) { return engine(0).await(read).error; };
+  EXPECT_GE(std::ranges::count(reads, ErrorCode::kOverloaded, error_of), 50);
 }
 
 TEST_F(ScanMemory, AScanThatWaitsAgainGivesItBack) {

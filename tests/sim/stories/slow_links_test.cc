@@ -79,5 +79,38 @@ TEST_F(SlowLinksBehindARelay, ALargeRecordComesOnceFromEachReplicaAtMost) {
   EXPECT_LT(bytes(Role::kStorage, Role::kRelay), 7 * kMiB / 2);
 }
 
+// The replicas' links take seconds for the pages that all engines ask for at once.
+class QueuedPages : public Story, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr size_t kEngines = 12;
+  static constexpr size_t kRecords = 200;
+  static constexpr size_t kRecordBytes = 10'000;
+  static constexpr uint64_t kBytesPerSecond = 4'000'000;
+
+  QueuedPages() : Story(large_cluster(kEngines, 3)) {}
+};
+
+TEST_P(QueuedPages, AreTakenThoughTheyAreLate) {
+  append_many(tag, kRecords, kRecordBytes);
+  cluster.run_for(3s);
+  for (size_t i = 0; i < kEngines; ++i) engine(i).read(GetParam() ? "" : tag, SeqNum(kRecords - 1));
+  for (Host* host : cluster.hosts(Role::kStorage)) host->options.link.bytes_per_second = kBytesPerSecond;
+  size_t records = 0;
+  const Time end = cluster.world().now() + 20s;
+  const std::function<void(size_t, SeqNum)> read_on = [&](size_t i, SeqNum after) {
+    engine(i).start(Read{.tag = GetParam() ? "" : tag, .after = after}, 20s, [&, i](const Answer& page) {
+      ASSERT_TRUE(page.ok()) << page;
+      records += page.records.size();
+      const SeqNum last = page.seqs().back();
+      if (cluster.world().now() < end) read_on(i, last.value < kRecords ? last : SeqNum(i));
+    });
+  };
+  for (size_t i = 0; i < kEngines; ++i) read_on(i, SeqNum(i));
+  cluster.run_for(41s);
+  EXPECT_GT(records * kRecordBytes, kBytesPerSecond * 15);
+}
+
+INSTANTIATE_TEST_SUITE_P(AsScans, QueuedPages, testing::Bool());
+
 }  // namespace
 }  // namespace metalog::sim

@@ -19,6 +19,7 @@ from kit.wire import Wire, read_body
 from metalog import request
 
 READ, PAGE, F = 5, 6, option("--f", 2)
+TAG = option("--tag", "hot")  # An empty one makes the reads scans.
 c = nodes_from_up(
     scratch(),
     *("--f", F, "--storage", 2 * F + 1, "--engines", option("--engines", 120)),
@@ -36,7 +37,7 @@ def read_for(seconds, names, limit):
     def read(name):
         wire = Wire(int(c.nodes[name]["address"].rpartition(":")[2]), timeout=60)
         while time.monotonic() < end:
-            kind, body = wire.ask(READ, read_body("hot", after=random.randrange(80_000), limit=limit), 10_000)
+            kind, body = wire.ask(READ, read_body(TAG, after=random.randrange(80_000), limit=limit), 10_000)
             if time.monotonic() < end:
                 seen.update({"pages": 1, "bytes": len(body)} if kind == PAGE else {"failures": 1})
 
