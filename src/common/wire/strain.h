@@ -13,7 +13,7 @@ struct Strain {
   static constexpr uint8_t kType = 179;
   Address loop{};
   BootId boot{};
-  uint64_t cost_per_second = 0;  // Of the requests that it was brought.
+  uint64_t cost_per_second = 0;  // Of its requests, for each second that it didn't have to spare.
   uint8_t delayed_percent = 0;   // Of those, the ones that missed their turn or were marked as congested.
 };
 

@@ -49,6 +49,8 @@ class Intake {
   Time serve(const std::function<void(Address, const Request&)>& take);
   uint64_t deferred() const { return deferred_; }
   const Totals& totals() const { return totals_; }
+  // The loop has just had to wait for its core.
+  bool is_host_full() const { return env_.now < full_until_; }
 
  private:
   struct Waiting {
@@ -73,7 +75,7 @@ class Intake {
   static size_t cost_of(const wire::ShardAppend& append) { return 2 * kRequestCost + append.records.size(); }
 
   Line& line_of(TenantId tenant) { return latest_ && latest_->tenant == tenant ? *latest_ : turn_to(tenant); }
-  bool is_held_back(const Line& line) const { return line.is_riser && env_.now < full_until_; }
+  bool is_held_back(const Line& line) const { return line.is_riser && is_host_full(); }
   double turns_for(const Line& line) const;
   [[gnu::noinline]] Line& turn_to(TenantId tenant);
   [[gnu::noinline]] void keep(Line& line, Address from, const Request& request, size_t cost);

@@ -1,5 +1,4 @@
 // A node that is slower than its peers loses its duties, and nothing else moves any.
-#include "server/sequencer/health/strains.h"
 #include "sim/stories/load.h"
 #include "sim/stories/story.h"
 
@@ -227,18 +226,23 @@ class WeakStorage : public Story {
  protected:
   static constexpr size_t kFunctions = 300;
 
-  WeakStorage() : Story(options()) {
+  explicit WeakStorage(ShardId shards = 12) : Story(options(shards)) {
     for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 40us);
   }
 
-  static ClusterOptions options() {
+  static ClusterOptions options(ShardId shards) {
     ClusterOptions options = large_cluster(6, 0);
-    options.shards = 12;
+    options.shards = shards;
     options.turn_requests = 3;
     return options;
   }
   static void set_cost(Host& host, Duration cost) {
     host.options.cost_by_type = {{wire::ShardAppend::kType, cost}, {wire::Fetch::kType, cost}};
+  }
+  uint64_t epochs() {
+    uint64_t sum = 0;
+    for (ShardId id = 0; id < cluster.state().shard_count(); ++id) sum += shard(id).epoch.value;
+    return sum;
   }
 
   Load load{cluster};
@@ -256,27 +260,38 @@ TEST_F(WeakStorage, ALoopThatCarriesFarLessThanItsPeersLosesItsPrimaries) {
 
 TEST_F(WeakStorage, LoopsThatAreAllFullKeepTheirs) {
   for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 180us);
-  const auto epochs = [&] {
-    uint64_t sum = 0;
-    for (ShardId id = 0; id < cluster.state().shard_count(); ++id) sum += shard(id).epoch.value;
-    return sum;
-  };
   const uint64_t first = epochs();
   load.measure_peak(3s, kFunctions);
   EXPECT_EQ(epochs(), first);
 }
 
-TEST(Strains, ALoopThatIsBehindBecauseItDoesMoreIsNotWeak) {
-  const AwakeClock clock(Time{});
-  Strains strains(clock);
-  const auto is_weak = [&](uint64_t node, uint64_t cost, uint8_t delayed_percent) {
-    return strains.note({make_address(Role::kStorage, node), BootId{1}, cost, delayed_percent});
-  };
-  EXPECT_FALSE(is_weak(1, 1000, 5));
-  EXPECT_FALSE(is_weak(2, 1000, 5));
-  EXPECT_FALSE(is_weak(3, 1500, 90));
-  EXPECT_FALSE(is_weak(3, 100, 5));
-  EXPECT_TRUE(is_weak(3, 500, 90));
+struct UnevenStorage : WeakStorage {
+  UnevenStorage() : WeakStorage(48) {
+    for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 300us);
+    cluster.run_for(3s);
+  }
+
+  Host& slowest = cluster.storage(0).host();
+};
+
+// In a closed loop all callers gather there, however little slower it is.
+TEST_F(UnevenStorage, TheSlowestOfNearlyEqualLoopsKeepsItsPrimaries) {
+  set_cost(slowest, 360us);
+  const uint64_t first = epochs();
+  load.measure_peak(4s, kFunctions);
+  EXPECT_EQ(epochs(), first);
+}
+
+TEST_F(UnevenStorage, AWeakLoopsPrimariesDoNotKeepComingBack) {
+  set_cost(slowest, 3ms);
+  load.run_for(12s, 1.6);
+  const uint64_t settled = epochs();
+  const Time since = cluster.world().now();
+  load.run_for(6s, 1.6);
+  load.finish();
+  EXPECT_EQ(epochs(), settled);
+  EXPECT_THAT(slowest.metric("storage_primaries"), testing::Lt(8));
+  EXPECT_LT(load.p99(since), 100ms);
 }
 
 class BusyHosts : public Story {

@@ -20,8 +20,17 @@ constexpr Duration kFirstPrimaryWait = 1s;
 constexpr Duration kSpreadInterval = 100ms;
 constexpr size_t kShardsPerSpreadMove = 12;
 constexpr size_t kMostSpreadMoves = 8;
+// Under load, a loop takes another's primaries at such a pace that it shows in time when it is full.
+constexpr Duration kTimeToTakeAll = 3s;
 constexpr Duration kSteady = 2s;
 constexpr Duration kMaxProbation = 64s;
+// A weak loop loses one primary at a time, and shows what that has done before it loses the next.
+constexpr Duration kReliefInterval = 500ms;
+constexpr Duration kFullForRelief = 1s;
+// How much stronger an heir must be for that, and how much if it is full too, or all are to go at once.
+// Equal machines differ by nearly the first from one second to the next.
+constexpr double kClearlyStronger = 1.4;
+constexpr double kFarStronger = 2.5;
 constexpr Duration kMemoryOfMisses = 60s;
 // A new epoch and its first append take about half as many writes in a row.
 constexpr int kSlowWritesWithoutProgress = 8;
@@ -202,7 +211,7 @@ Duration Failover::allowance_for_load(const ShardState& shard) const {
   for (const Address replica : shard.replicas) {
     if (replica != shard.primary) most = std::max(most, progress_.lag(replica).value_or(Duration()));
   }
-  const Duration least = progress_.is_strained(shard.primary) ? kAllowanceForRequests : 0s;
+  const Duration least = progress_.strains().is_strained(shard.primary) ? kAllowanceForRequests : 0s;
   return std::clamp(4 * most, least, kMaxAllowance);
 }
 
@@ -261,18 +270,20 @@ std::optional<entry::Boot> Failover::remedy(ShardId shard, Fault fault) {
       const bool fit =
           !unfit(shard, replica) && complaints(replica) <= complaints(state.primary) &&
           !progress_.is_cold(shard, replica) &&
-          (fault != Fault::kSlow || progress_.delays().count_quicker(state.primary, {&replica, 1}) > 0);
+          (fault != Fault::kSlow || (!is_known_as_weak(replica) &&
+                                     progress_.delays().count_quicker(state.primary, {&replica, 1}) > 0));
       return load_of(replica).loop + weight_of(shard) >= load_of(state.primary).loop || !fit;
     });
-    Time& relieved_at = relieved_at_[state.primary];
+    Time& shed_at = shed_at_[state.primary];
     if (const auto other = watches_[shard].heavy ? std::nullopt : choose(shard, lighter)) {
-      relieved_at = clock_.now();
+      shed_at = clock_.now();
+      tell_of_move(shard, "is behind, and has more than its share");
       return other;
     }
     // A sound follower's report often lags the newest cut, so a lighter one gets some more chances.
-    if (fault == Fault::kSlow && !lighter.empty() && clock_.now() - relieved_at > 2 * Delays::kMemory)
-      relieved_at = clock_.now();
-    if (clock_.now() - relieved_at < Delays::kMemory) return std::nullopt;
+    if (fault == Fault::kSlow && !lighter.empty() && clock_.now() - shed_at > 2 * Delays::kMemory)
+      shed_at = clock_.now();
+    if (clock_.now() - shed_at < Delays::kMemory) return std::nullopt;
   }
   const std::optional<entry::Boot> other = replace(shard, fault);
   if (other && fault != Fault::kNoPrimary) blame(shard, fault);
@@ -298,6 +309,10 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   if (fault == Fault::kSlow) {
     std::erase_if(others, [&](Address other) { return !may_take_over(shard, other) || on_probation(other); });
   }
+  // A full loop is late because it is full, and so would an heir be that is no stronger.
+  if (is_only_behind(shard, fault) && fault != Fault::kSlowDisk && is_full(state.primary) &&
+      progress_.absence(state.primary) < kMaxAllowance)
+    std::erase_if(others, [&](Address other) { return !is_stronger(shard, other, kFarStronger); });
   const std::optional<entry::Boot> other = choose(shard, others);
   const std::optional<entry::Boot> same =
       fault == Fault::kRestarted ? choose(shard, {&state.primary, 1}) : std::nullopt;
@@ -367,8 +382,27 @@ std::optional<entry::Boot> Failover::warmer_primary(ShardId shard) const {
   return choose(shard, warm);
 }
 
+std::optional<entry::Boot> Failover::relieve(ShardId shard) {
+  const ShardState& state = tip_.shard(shard);
+  if (progress_.strains().full_for(state.primary) < kFullForRelief) return std::nullopt;
+  const Time now = clock_.now();
+  Time& shed_at = shed_at_[state.primary];
+  if (now - shed_at < kReliefInterval) return std::nullopt;
+  std::vector<Address> stronger = state.replicas;
+  std::erase_if(stronger, [&](Address replica) {
+    return !is_stronger(shard, replica, is_full(replica) ? kFarStronger : kClearlyStronger) ||
+           !may_take_over(shard, replica) || on_probation(replica);
+  });
+  const std::optional<entry::Boot> heir = choose(shard, stronger);
+  if (!heir) return std::nullopt;
+  shed_at = now;
+  put_on_probation(shard, true);
+  return heir;
+}
+
 // Each move evens out two loops, or leaves the loops as even and evens out two nodes, or goes from a cold
-// replica to a warm one. None goes to a cold one, so the moves end.
+// replica to a warm one, or from a weak loop to a strong one. None goes to a cold or a weak one, so the moves
+// end.
 void Failover::spread(entry::ShardChanges& entry) {
   const Time now = clock_.now();
   const size_t most = std::clamp<size_t>(tip_.shard_count() / kShardsPerSpreadMove, 1, kMostSpreadMoves);
@@ -376,18 +410,33 @@ void Failover::spread(entry::ShardChanges& entry) {
     const ShardState& state = tip_.shard(id);
     const Load from = load_of(state.primary);
     if (const auto warm = warmer_primary(id)) {
+      tell_of_move(id, "lacks the tag pages that a follower has");
       move_primary(id, *warm, entry);
       continue;
     }
-    if (state.primary == Address{} || now - watches_[id].since < kSteady || watches_[id].heavy) continue;
+    if (state.primary == Address{} || watches_[id].heavy) continue;
+    if (const auto heir = relieve(id)) {
+      tell_of_move(id, "is full, and weaker than a follower that has room");
+      move_primary(id, *heir, entry);
+      continue;
+    }
+    if (now - watches_[id].since < kSteady) continue;
     std::vector<Address> lighter = state.replicas;
     std::erase_if(lighter, [&](Address replica) {
       const Load to = load_of(replica);
       const int weight = weight_of(id);
       const bool evens = std::pair(to.loop + weight, to.node + weight) < std::pair(from.loop, from.node);
-      return !evens || !may_take_over(id, replica) || on_probation(replica) || !is_steady(replica);
+      return !evens || !may_take_over(id, replica) || on_probation(replica) || !is_steady(replica) ||
+             is_full(replica) || now < gains_at_[replica];
     });
-    if (const auto primary = choose(id, lighter)) move_primary(id, *primary, entry);
+    if (const auto primary = choose(id, lighter)) {
+      tell_of_move(id, "has more than its share");
+      if (progress_.strains().capacity(state.primary) > 0) {
+        Time& gains_at = gains_at_[primary->address];
+        gains_at = std::max(gains_at, now - kSpreadInterval) + kTimeToTakeAll * weight_of(id) / from.loop;
+      }
+      move_primary(id, *primary, entry);
+    }
   }
 }
 
@@ -415,22 +464,31 @@ const char* Failover::reason(ShardId shard, Fault fault) const {
   return progress_.loop(primary).disk_full ? "has a full disk" : "reports damage";
 }
 
+void Failover::tell(ShardId shard, const char* what, const char* why) const {
+  const Member* member = tip_.member_at(tip_.shard(shard).primary);
+  env_.log(Severity::kInfo, text("shard ", shard, " ", what, ": ",
+                                 member != nullptr ? member->name : "its primary", " ", why));
+}
+
 void Failover::blame(ShardId shard, Fault fault) {
   const Address primary = tip_.shard(shard).primary;
-  const Member* member = tip_.member_at(primary);
-  env_.log(Severity::kInfo,
-           text("shard ", shard, " fails over: ", member != nullptr ? member->name : "its primary", " ",
-                reason(shard, fault)));
+  tell(shard, "fails over", reason(shard, fault));
   ++count_;
   watches_[shard].heavy = fault == Fault::kSlow;
   if (fault == Fault::kRestarted || fault == Fault::kUnfit) return;
 
   watches_[shard].doublings = std::min(watches_[shard].doublings + 1, kMaxDoublings);
-  Probation& probation = probations_[primary];
+  put_on_probation(shard, fault == Fault::kSlow || (is_only_behind(shard, fault) && is_full(primary)));
+}
+
+void Failover::put_on_probation(ShardId shard, bool is_weak) {
+  Probation& probation = probations_[tip_.shard(shard).primary];
   const Time now = clock_.now();
   if (now >= probation.until) {
     const bool relapse = now - probation.until < kMaxProbation;
-    probation.length = relapse ? std::min(2 * probation.length, kMaxProbation) : kSteady;
+    // A weak machine looks sound as long as it has few primaries, and each further try costs a bad second.
+    const Duration longer = is_weak ? kMaxProbation : std::min(2 * probation.length, kMaxProbation);
+    probation.length = relapse ? longer : kSteady;
   }
   probation.until = now + probation.length;
   probation.boot = tip_.shard(shard).primary_boot;
@@ -463,6 +521,17 @@ bool Failover::keeps_up(ShardId shard, Address replica) const {
 bool Failover::may_take_over(ShardId shard, Address replica) const {
   return !unfit(shard, replica) && complaints(replica) <= complaints(tip_.shard(shard).primary) &&
          keeps_up(shard, replica) && !progress_.is_cold(shard, replica);
+}
+
+// Whether it could do so many times as much as the primary, and more by as much as this shard would add.
+bool Failover::is_stronger(ShardId shard, Address replica, double times) const {
+  const Strains& strains = progress_.strains();
+  const double growth = 1 + 1.0 * weight_of(shard) / std::max(load_of(replica).loop, 1);
+  return strains.capacity(replica) > std::max(times, growth) * strains.capacity(tip_.shard(shard).primary);
+}
+
+bool Failover::is_known_as_weak(Address loop) const {
+  return on_probation(loop) && probations_.at(loop).length == kMaxProbation;
 }
 
 // Complaints about a loop that was away a moment ago may be about that absence.

@@ -19,6 +19,8 @@ class Failover {
   entry::ShardChanges review(MetaIndex commit, Duration slow_write);
   // The best of these replicas that has reported, in its present boot, that it holds the ordered length.
   std::optional<entry::Boot> choose(ShardId shard, std::span<const Address> among) const;
+  // Logs why the shard's primary is about to lose it, though it hasn't failed.
+  void tell_of_move(ShardId shard, const char* why) const { tell(shard, "gets another primary", why); }
   // How many primaries it has replaced because they failed.
   uint64_t count() const { return count_; }
 
@@ -75,9 +77,12 @@ class Failover {
   std::optional<entry::Boot> first_primary(ShardId shard) const;
   std::optional<entry::Boot> warmer_primary(ShardId shard) const;
   void spread(entry::ShardChanges& entry);
+  std::optional<entry::Boot> relieve(ShardId shard);
   void move_primary(ShardId shard, const entry::Boot& primary, entry::ShardChanges& entry);
+  void tell(ShardId shard, const char* what, const char* why) const;
   const char* reason(ShardId shard, Fault fault) const;
   void blame(ShardId shard, Fault fault);
+  void put_on_probation(ShardId shard, bool is_weak);
 
   bool able(ShardId shard, Address replica) const;
   bool excused(ShardId shard) const;
@@ -91,6 +96,9 @@ class Failover {
   }
   bool keeps_up(ShardId shard, Address replica) const;
   bool may_take_over(ShardId shard, Address replica) const;
+  bool is_stronger(ShardId shard, Address replica, double times) const;
+  bool is_full(Address loop) const { return progress_.strains().full_for(loop) > 0s; }
+  bool is_known_as_weak(Address loop) const;
   bool is_steady(Address loop) const;
   bool on_probation(Address loop) const;
   Load load_of(Address loop) const;
@@ -103,7 +111,8 @@ class Failover {
   const Progress& progress_;
   std::vector<Watch> watches_;
   std::map<Address, Probation> probations_;
-  std::map<Address, Time> relieved_at_;  // When each loop last shed a surplus.
+  std::map<Address, Time> shed_at_;   // When each loop last shed a surplus, or was relieved.
+  std::map<Address, Time> gains_at_;  // When each loop may get its next primary for the sake of balance.
   boost::unordered_flat_map<Address, int> loop_primaries_;
   boost::unordered_flat_map<Address, int> node_primaries_;
   std::set<Address> cut_off_;

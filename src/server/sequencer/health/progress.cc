@@ -102,7 +102,7 @@ void Progress::on_warmth(wire::Warmth warmth) {
 
 void Progress::on_strain(const wire::Strain& strain) {
   if (strain.boot == BootId{} || loop(strain.loop).boot != strain.boot) return;
-  if (strains_.note(strain)) delays_.note(strain.loop, Delays::kPeriod);
+  strains_.note(strain);
 }
 
 wire::ShardPages Progress::pages(ShardId shard, Address replica) const {

@@ -95,7 +95,7 @@ class Progress {
 
   Attendance& attendance() { return attendance_; }
   const Attendance& attendance() const { return attendance_; }
-  // How late each loop's reports come, and how far they trail the metalog. A weak loop counts as late.
+  // How late each loop's reports come, and how far they trail the metalog.
   const Delays& delays() const { return delays_; }
   // Moving a replica costs much more than moving a primary, so it waits longer for a load to pass.
   const ShardWeights& primary_weights() const { return primary_weights_; }
@@ -110,7 +110,7 @@ class Progress {
   Duration patience() const { return std::max(kSilence, 3 * usual_absence_); }
   // How far it trailed the metalog when it last reported. Nothing if it has been silent for kSilence.
   std::optional<Duration> lag(Address loop) const;
-  bool is_strained(Address loop) const { return strains_.is_strained(loop); }
+  const Strains& strains() const { return strains_; }
   Contact contact(Address loop) const;
   bool live(Address loop) const { return contact(loop) == Contact::kLive; }
   bool heard(Address loop) const { return contact(loop) >= Contact::kHeard; }
