@@ -19,6 +19,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [freed-blocks-and-cuts](freed-blocks-and-cuts.md): Append latency from freed disk blocks, the pace of cuts, and shared cores.
 - [failover-timing](failover-timing.md): When to suspect a primary or a leader, and the stalls that clients see.
 - [slow-nodes](slow-nodes.md): Taking duties from a node that is slow but alive.
+- [weak-machines](weak-machines.md): Telling a weak machine from a full one.
 - [suspicion-among-many](suspicion-among-many.md): Avoiding false suspicion when a node has many peers.
 - [who-can-reach-whom](who-can-reach-whom.md): Finding a node that is up but can't be connected to.
 - [whole-fences](whole-fences.md): Serving through a relay that reaches only the leader, and finding the one quick relay.

@@ -270,19 +270,19 @@ struct UnevenStorage : WeakStorage {
     for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 300us);
     cluster.run_for(3s);
   }
-
-  Host& slowest = cluster.storage(0).host();
 };
 
-// In a closed loop all callers gather there, however little slower it is.
+// In a closed loop all callers gather at the slowest loop, however little slower it is.
 TEST_F(UnevenStorage, TheSlowestOfNearlyEqualLoopsKeepsItsPrimaries) {
-  set_cost(slowest, 360us);
+  Duration cost = 400us;
+  for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, cost += 15us);
   const uint64_t first = epochs();
-  load.measure_peak(4s, kFunctions);
+  load.measure_peak(6s, 2 * kFunctions);
   EXPECT_EQ(epochs(), first);
 }
 
 TEST_F(UnevenStorage, AWeakLoopsPrimariesDoNotKeepComingBack) {
+  Host& slowest = cluster.storage(0).host();
   set_cost(slowest, 3ms);
   load.run_for(12s, 1.6);
   const uint64_t settled = epochs();

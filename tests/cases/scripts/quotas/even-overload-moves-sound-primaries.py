@@ -10,11 +10,10 @@ from kit.small_drill import Hosts
 
 c = Hosts()
 peak = c.peak(warmup=4)
-before = c.logged("is slower than its followers")
+REASONS = "is slower than its followers", "weaker than a follower"
+before = sum(map(c.logged, REASONS))
 c.open_loop((0.5 if CONTROL else 1.5) * peak)
 time.sleep(25)
 c.finish(stop=True)
-failovers = c.logged("is slower than its followers") - before
-verdict(
-    failovers == 0, f'{failovers} shards failed over, as their primaries were "slower than their followers"'
-)
+failovers = sum(map(c.logged, REASONS)) - before
+verdict(failovers == 0, f"{failovers} shards lost their primaries, as slower or weaker than their followers")
