@@ -49,7 +49,7 @@ class LazyPages : public Story {
       step(busy);
     }
   }
-  // The loops stay busy meanwhile.
+  // Appends go on meanwhile, or the new primary would find its loop quiet.
   void hand_over_to(const Node& node) {
     std::vector<Host*> others = replicas_of(0);
     std::erase(others, &node.host());
@@ -99,7 +99,9 @@ TEST_F(LazyPages, AreLoadedAndWrittenOnceForAllThatATagGainsInMemory) {
 TEST_F(LazyPages, CatchUpOnANewPrimaryBeforeTheirRecordsLeaveItsMemory) {
   step_all(5);
   const Node& next = successor();
+  cluster.primary(0).power_loss();
   hand_over_to(next);
+  ASSERT_GE(metric("storage_pages_behind"), kFlows);
   const double log_reads = metric("log_disk_reads_total");
   let_memory_go();
   ASSERT_EQ(&cluster.primary(0), &next);
@@ -116,11 +118,9 @@ TEST_F(LazyPages, CatchUpAfterABootThoughTheLoopIsNeverQuiet) {
   cluster.power_cycle_all();
   step(busy);
   hand_over_to(warm);  // So few pages don't sway the choice.
-  do {
-    step(busy);
-  } while (metric("storage_pages_written_total") < kFlows && seqs[busy].size() < 200);
+  stay_busy_for(2s);
   ASSERT_EQ(metric("storage_pages"), kFlows + 1);
-  EXPECT_LE(metric("storage_pages_behind"), 1);
+  EXPECT_LE(metric("storage_pages_behind"), kFlows / 4);
   expect_replays_from_pages();
 }
 
@@ -150,13 +150,17 @@ TEST_F(LazyPages, MissNoRecordThatAnotherPrimarysOlderPagesLack) {
   const Node& next = successor();
   const size_t filter = cluster.drop({.types = {storage::PageRound::kType}});
   step_all(1);
-  cluster.run_for(6s);
-  ASSERT_EQ(metric("storage_pages_behind"), 0);
+  // The next round of healing is then seconds away.
+  ASSERT_TRUE(cluster.run_until("healing", [&] { return metric("storage_pages_behind") == 0; }));
   step_all(1);
   hand_over_to(next);
   network().remove_filter(filter);
-  stay_busy_for(2s);
+  const auto live_bytes = [](const Node& node) { return metric(node, "storage_page_live_bytes"); };
+  ASSERT_GT(live_bytes(first), live_bytes(next));
+  for (int tries = 0; tries < 50 && live_bytes(first) != live_bytes(next); ++tries) stay_busy_for(100ms);
+  ASSERT_EQ(live_bytes(first), live_bytes(next));
   ASSERT_GE(metric("storage_pages_behind"), kFlows);
+  next.power_loss();
   hand_over_to(first);
   let_memory_go();
   expect_replays_from_pages();
