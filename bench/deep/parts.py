@@ -151,6 +151,21 @@ class Parts:
         report = self.rig.timed_bench(f"--functions 64 {flags} resume {sample}")
         self.note(name, f"{report['steps']} resumes, p99 {report['cold_resume_ms']['p99']:.0f} ms", [report])
 
+    def scan(self) -> None:
+        """Replays every cold shipment once. A resume that mends a gap has read the log too."""
+        before = self.rig.cluster.metrics("storage")
+        report = self.rig.timed_bench(f"--functions {FUNCTIONS_FOR_A_LOOP} resume")
+        spent = report["spent"]
+        answered = spent.get("storage_page_answers_total", 0) - spent.get("storage_page_gaps_mended_total", 0)
+        live_bytes = max(before.get("storage_page_live_bytes", 0), 1)
+        room = before.get("storage_page_limit_bytes", 0) / live_bytes
+        line = (
+            f"{report['steps']} resumes, {answered / max(report['steps'], 1):.0%} from pages alone, "
+            f"whose room was {room:.2f} times their {live_bytes / 1e6:.0f} MB; "
+            f"{spent.get('storage_pages_lost_total', 0):.0f} pieces lost"
+        )
+        self.note("scan", line, [report])
+
     def await_quiet(self) -> None:
         """The disk counts the reads of storage's background work too."""
         deadline = time.monotonic() + min(LONGEST_WAIT_FOR_QUIET_S, self.seconds)

@@ -33,7 +33,7 @@ def parse() -> argparse.Namespace:
     add("--servers", type=path, default=BUILT, help="the program to measure, of any release from 0.5.0 on")
     add("--generator", type=path, default=BUILT, help="the program that makes the load")
     add("--data", type=path, default=Path("/var/tmp"), help="a folder on the disk to use")
-    add("--only", nargs="+", choices=(*PARTS, "kills"), default=PARTS, help="the parts; rate includes closed")
+    add("--only", nargs="+", choices=(*PARTS, "kills", "scan"), default=PARTS, help="rate includes closed")
     add("--shares", nargs="+", type=float, default=[0.1, 0.02, 0.3], help="of cold resumes, for deep rates")
     add("--mix", choices=MIXES, default="main", help="of shipments' lengths and paces, and records' sizes")
     add("--seed", type=int, default=1)
@@ -81,6 +81,8 @@ def main() -> None:
             parts.closed_loop("closed loop, later")
         if "wakes" in arguments.only:
             parts.wakes()
+        if "scan" in arguments.only:
+            parts.scan()
         parts.note_depth()
         if "faults" in arguments.only:
             parts.faults()

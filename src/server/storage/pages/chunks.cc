@@ -161,7 +161,7 @@ void Chunks::mend(CachedPage& head, size_t index, SeqNum after, SeqNum upto, Byt
   CHECK(gap.is_gap() && from <= after && after < upto && upto <= gap.last);
   if (gap.is_one_record() && !items.empty()) return keep(page.facts.tag, from, gap, items);
 
-  const bool stores = context_.page_store.has_room_to_spare();
+  const bool stores = shelf_.admits(items);
   const bool is_last = index + 1 == page.chunks().size();
   List list;
   if (from < after) list.push_back({after, {}});
@@ -237,9 +237,11 @@ bool Chunks::join_newest(CachedPage& head) {
   return first == end || rewrite(head, first, end, head.is_replayed) != Outcome::kWaits;
 }
 
-// Each goes together with as many of the next as fit.
+// Each goes together with as many of the next as fit. But those leave unused room behind, so not if that is
+// short.
 bool Chunks::rewrite_upto(CachedPage& head, uint32_t file) {
   const Page& page = head.page;
+  const uint32_t joins_upto = context_.page_store.is_short_of_room() ? file : UINT32_MAX;
   for (size_t begin = page.first_chunk_after({}); begin < page.chunks().size();) {
     const std::span<const PageChunk> chunks = page.chunks();
     if (chunks[begin].is_gap() || chunks[begin].address.file > file) {
@@ -249,7 +251,7 @@ bool Chunks::rewrite_upto(CachedPage& head, uint32_t file) {
     size_t end = begin + 1;
     for (size_t sum_bytes = chunks[begin].address.size_bytes; end < chunks.size(); ++end) {
       sum_bytes += chunks[end].address.size_bytes;
-      if (chunks[end].is_gap() || sum_bytes > most_bytes()) break;
+      if (chunks[end].is_gap() || chunks[end].address.file > joins_upto || sum_bytes > most_bytes()) break;
     }
     const size_t count = chunks.size();
     const PageChunk first = chunks[begin];

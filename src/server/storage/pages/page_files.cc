@@ -11,6 +11,7 @@ constexpr uint64_t kMostUnwrittenBytes = 32 * kMiB;
 // A file is a small part of its shard's pages, so that cleaning is even, but a loop has few enough.
 constexpr uint64_t kFilesPerShard = 16;
 constexpr uint64_t kFilesPerLoop = 128;
+constexpr uint64_t kSmallFilesPerLoop = 256;
 constexpr uint64_t kMostFileBytes = 1024 * kMiB;
 // More would fill the loop's queue at the disk, which the log's syncs need too.
 constexpr size_t kMostReadsInFlight = 96;
@@ -62,6 +63,7 @@ size_t PageFiles::most_content_bytes(size_t home_keys) const {
 }
 
 uint64_t PageFiles::full_file_bytes(const Shard& shard) const {
+  if (makes_small_files_) return std::min(kMostFileBytes, size_bytes_ / kSmallFilesPerLoop);
   return std::min(kMostFileBytes, std::max(shard.size_bytes / kFilesPerShard, size_bytes_ / kFilesPerLoop));
 }
 

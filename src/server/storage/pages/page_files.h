@@ -24,6 +24,8 @@ class PageFiles {
   // Removes the files that may have data of the first `purged` erasures, or that count more than `ordered`.
   void take_over(uint64_t purged, uint64_t ordered);
 
+  // Then the cleaner needs little room to free one.
+  void make_small_files(bool small) { makes_small_files_ = small; }
   size_t most_content_bytes(size_t home_keys) const;
   std::optional<PageAddress> append(ShardId shard, PageStream stream, Bytes content,
                                     std::span<const uint64_t> home_keys);
@@ -116,6 +118,7 @@ class PageFiles {
   Env& env_;
   const StripeFormat format_;
   bool may_have_any_ = false;
+  bool makes_small_files_ = false;
   std::map<ShardId, Shard> shards_;
   size_t count_ = 0;
   uint64_t size_bytes_ = 0;

@@ -31,7 +31,7 @@ uint64_t PageRoom::limit_bytes() const {
     free_bytes =
         std::min(free_bytes, less(capacity_bytes_, stored_bytes + held_bytes_ + capacity_bytes_ / 8));
   const uint64_t useful_bytes = 2 * (stored_bytes + held_bytes_) + kLeastStripes * options_.stripe_bytes;
-  return std::min({free_bytes / 2, useful_bytes, options_.most_bytes});
+  return std::min({free_bytes / 4 * 3, useful_bytes, options_.most_bytes});
 }
 
 void PageRoom::note_size(uint64_t size_bytes) {

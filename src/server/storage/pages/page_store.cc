@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kLongestCheckpointDelay = 1s;
 constexpr Duration kMeasureInterval = 250ms;
+// The cleaner writes pages again before their old file can go.
+constexpr double kUsableRoom = 0.93;
+constexpr double kSlackWithManyFiles = 2;
 
 }  // namespace
 
@@ -99,13 +102,36 @@ struct PageStore::Parts {
     while (files.count() > options.most_files) evict(false);
     while (room.is_measured() && files.count() > 0 && size_bytes() > limit_bytes) evict(true);
     room.note_size(size_bytes());
+    slack = find_slack();
+    files.make_small_files(size_bytes() > limit_bytes / 2 && !has_many_files());
     return size_bytes() > 0 || wants_room ? measure_at : kNever;
   }
 
+  double find_slack() const {
+    uint64_t live_bytes = 1;
+    for (const auto& it : tables) live_bytes += it ? it->totals().head_bytes + it->totals().chunk_bytes : 0;
+    // Slots outlast their files for a while.
+    live_bytes = std::min(live_bytes, files.size_bytes() + 1);
+    const double room_bytes =
+        kUsableRoom * static_cast<double>(limit_bytes) - static_cast<double>(journal.size_bytes());
+    // A stripe ends in a filter, and before that in about half a block that no piece has fit into.
+    const double for_pieces = 1 - 1.5 * kBlockBytes / static_cast<double>(options.stripe_bytes);
+    const double by_bytes = for_pieces * std::max(room_bytes, 0.0) / static_cast<double>(live_bytes);
+    return has_many_files() ? std::min(by_bytes, kSlackWithManyFiles) : by_bytes;
+  }
+  bool has_many_files() const { return files.count() > options.most_files / 4 * 3; }
+
+  // A file that has been cleaned only waits for a commit, so losing it matters only after a crash.
   void evict(bool by_bytes) {
+    if (!retired.empty()) return remove_retired();
     ++evicted_files;
     if (const ShardId shard = files.remove_oldest(by_bytes); files.files(shard, false).empty())
       discard(shard);
+  }
+
+  void remove_retired() {
+    files.remove(retired.front().shard, retired.front().number);
+    retired.pop_front();
   }
 
   bool has_room_for(size_t size) {
@@ -130,8 +156,7 @@ struct PageStore::Parts {
       journal.write([this] {
         stage = Stage::kIdle;
         commits_done = commits_begun;
-        for (; !retired.empty() && retired.front().commit <= commits_done; retired.pop_front())
-          files.remove(retired.front().shard, retired.front().number);
+        while (!retired.empty() && retired.front().commit <= commits_done) remove_retired();
       });
     }
     return kNever;
@@ -155,6 +180,7 @@ struct PageStore::Parts {
   uint64_t mirrored_bytes = 0;
 
   uint64_t limit_bytes = 0;
+  double slack = 0;
   Time measure_at{};
   bool wants_room = false;
   uint64_t evicted_files = 0;
@@ -319,8 +345,12 @@ void PageStore::retire_file(ShardId shard, uint32_t number) {
 }
 
 bool PageStore::is_short_of_room() const {
-  return size_bytes() > parts_->limit_bytes / 4 * 3 || parts_->files.count() > options().most_files / 4 * 3;
+  return size_bytes() > parts_->limit_bytes / 4 * 3 || parts_->has_many_files();
 }
+bool PageStore::is_almost_full() const {
+  return parts_->retired.empty() && size_bytes() > parts_->limit_bytes / 32 * 31;
+}
+double PageStore::slack() const { return parts_->slack; }
 uint64_t PageStore::size_bytes() const { return parts_->size_bytes(); }
 
 void PageStore::take_over(const State& state, uint64_t purged) {

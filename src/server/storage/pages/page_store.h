@@ -77,8 +77,10 @@ class PageStore {
   void retire_file(ShardId shard, uint32_t number);
   // The oldest files will soon be removed, cleaned or not.
   bool is_short_of_room() const;
-  // Whether reads may add to the pages. If not, they would push out others.
-  bool has_room_to_spare() const { return true; }
+  // The next file to be removed for want of room would have live pages, and little more fits.
+  bool is_almost_full() const;
+  // How many times the live pages' size their files may have, and still leave the cleaner room to work.
+  double slack() const;
   uint64_t size_bytes() const;
 
   // For mirroring another replica's files. These are all of the shard's, oldest first.
