@@ -138,7 +138,7 @@ TEST_F(LazyPages, MissNoRecordThatALinkBringsLate) {
   cluster.run_until("the later record", [&] { return shard(0).ordered.length > length + 1; });
   network().remove_filter(deafness);
   network().release_held();
-  for (Pending call : {linked, later}) seqs[flow].push_back(engine(0).await(call).seq);
+  for (const Pending& call : {linked, later}) seqs[flow].push_back(engine(0).await(call).seq);
   ASSERT_TRUE(std::ranges::is_sorted(seqs[flow]));
   let_memory_go();
   expect_replays_from_pages();
