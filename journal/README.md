@@ -45,6 +45,8 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [tag-pages](tag-pages.md): A cache on disk that keeps each live tag's records together, and what its design missed.
 - [following-the-deep-rate](following-the-deep-rate.md): Where a deep step's time goes, what was cut, and what stands in the way.
 - [page-store](page-store.md): How the files and the table of tag pages survive a restart, lose erased data, and give up their room.
+- [gaps-in-pages](gaps-in-pages.md): Why long histories never got a whole page, and the one rule that gives them one.
+- [pages-short-of-room](pages-short-of-room.md): Why pages at their limit answered few resumes, and what keeping them costs.
 - [passes-that-wait](passes-that-wait.md): A costly pass over the held tags takes only the stretch of which little is still held.
 - [one-sweep](one-sweep.md): A pass over the held tags sorts its work on the disk, and so reads the log once.
 - [ten-million-tags](ten-million-tags.md): What walked all held tags or grew with them: lists, the census, purges and the rests between passes.
