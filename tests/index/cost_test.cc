@@ -33,7 +33,7 @@ TEST(IndexCost, MorePostingsStayInMemoryOnlyWhileThatIsAskedFor) {
   IndexRig rig(kOptions);
   rig.index->keep_more(SIZE_MAX);
   rig.fill(100'000, shipment);
-  EXPECT_LE(rig.metric("index_tables"), 7);
+  EXPECT_LE(rig.metric("index_tables"), 10);
   const uint64_t old = rig.tail - 40'000;
   EXPECT_THAT(rig.find(tag_number(shipment(old)), kLatest), testing::SizeIs(1));
   EXPECT_EQ(rig.waits, 0);

@@ -31,8 +31,9 @@ namespace metalog {
 namespace storage {
 namespace {
 
-// While the log borrows memory, the index keeps a posting for each so many bytes, which is a typical record.
-constexpr size_t kBytesForAPosting = 400;
+// While the log borrows memory, the index keeps a posting for each so many bytes. A typical record has more,
+// but also more than one posting, and one that outlasts its posting needs the disk after all.
+constexpr size_t kBytesForAPosting = 256;
 constexpr uint64_t kSegmentsPerCheckpoint = 8;
 constexpr Duration kBusyFor = 200ms;
 constexpr Duration kNoticeableWait = 4ms;

@@ -10,7 +10,7 @@ constexpr size_t kMostGenerationPostings = 1 << 23;
 // So 1.75 to 2.75 generations are in memory, which outlasts most workflows.
 constexpr uint64_t kQuartersKept = 7;
 // With more, the buckets' lists would grow long.
-constexpr size_t kMostFurtherGenerations = 4;
+constexpr size_t kMostFurtherGenerations = 7;
 constexpr uint64_t kMostUnwrittenGenerations = 3;
 constexpr size_t kChunksPerGeneration = 8;
 constexpr size_t kLeastChunkNodes = 16;
