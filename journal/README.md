@@ -43,6 +43,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [deep-index](deep-index.md): Mending bad pages from parity, and bounded memory for trimmed tags.
 - [deep-job](deep-job.md): Measuring the main job on a log far larger than memory, and the figures of 0.5.0.
 - [tag-pages](tag-pages.md): A cache on disk that keeps each live tag's records together, and what its design missed.
+- [lazy-pages](lazy-pages.md): A page catches up once before its records leave memory, and where a held step's time goes then.
 - [following-the-deep-rate](following-the-deep-rate.md): Where a deep step's time goes, what was cut, and what stands in the way.
 - [page-store](page-store.md): How the files and the table of tag pages survive a restart, lose erased data, and give up their room.
 - [gaps-in-pages](gaps-in-pages.md): Why long histories never got a whole page, and the one rule that gives them one.

@@ -17,7 +17,7 @@ A loop's *share* is half of the machine's memory, or of the lowest limit of its 
 - Half of the rest may be borrowed for the log's newest part, up to 2 GiB in all. Once a second the node adds its part of *what is available, less a quarter of the whole* to the loan, which is negative in a shortage. So a default never holds more than 0.6.0's did while the machine is short, whoever else runs there.
 - A segment that trims have removed isn't worth borrowed memory, so a short log touches no more than before.
 
-The prototype also doubled `storage.index_postings`. That memory can't be given back, and a restart, which replays up to one table, took 4.1 s in place of 2.1. Instead the table keeps its size, and the index keeps up to four more generations while the log borrows. That is the reason for the bound of 2 GiB: the buckets' lists grow with the generations.
+The prototype also doubled `storage.index_postings`. That memory can't be given back, and a restart, which replays up to one table, took 4.1 s in place of 2.1. Instead the table keeps its size, and the index keeps up to seven more generations while the log borrows. That is the reason for the bound of 2 GiB: the buckets' lists grow with the generations.
 
 ## How it meets the rest
 - **Answers, trims, holds, erasures and upgrades.** Only the moment at which a cache forgets has changed, and no format. Two random runs in seven change the loan at random moments. A purge overwrites every image in memory, as before.
