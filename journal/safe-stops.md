@@ -17,7 +17,7 @@ The leader judges each member and each failure domain by four needs: a majority 
 It adds no entry and no stored format, so trims, holds, erasures, restores and quotas don't touch it. A slow witness counts while it answers. With 600 engines, a status looks through their names once more for each domain.
 
 ## Checks and limits
-`RandomStops.ThatTheStatusCallsSafeStopNoShard` draws a cluster's shape and up to two faults, and then stops up to four nodes, domains or hosts that are called safe. Every shard that served must still serve. 320 seeds passed (simulated).
+`RandomStops.ThatTheStatusCallsSafeStopNoShard` draws a cluster's shape and up to two faults, and then stops up to four nodes, domains or hosts that are called safe. Every shard that served must still serve. 720 seeds passed (simulated).
 
 - Without the cluster's file, `status` can't tell the file's engines from those that only joined. It then calls an engine safe to stop beside any other, though only the file's call functions. Domains and `probe` don't have that gap.
 - The leader hears for up to four seconds of an engine that has lost its power or is behind a relay.
