@@ -61,6 +61,8 @@ A sleep that is awaited together with its step, and then followed by a plain ste
 | Release 0.6.0 | 150 | 18: 3 refunded twice after a restart, 8 called by their cancel, and 7 at a sleep |
 | With these rules, two seeds | 750 | 0 |
 | Begun under 0.6.0's SDKs | 300 | 0 |
+| With the narrower rule for sleeps, and two more kinds of sleep, three seeds | 1,700 | 0 |
+| The same, begun under 0.6.0's SDKs | 500 | 0 |
 
 A first run of the last kind had 5 of 200 with problems. Those that were looked at were at a cooling-off sleep. The case now leaves a cancel unjudged if a run of the old SDK was still under way, and the same seed then had none.
 It makes about three orders a second on four busy cores. It draws no moves, rollbacks or crashes.

@@ -69,7 +69,8 @@ class Order:
         return workflow.cancel(w.client, self.id)
 
     def cancel_in_the_pause(self):
-        self.cancel()
+        if not self.cancel():  # Another step has failed it meanwhile.
+            return
         self.settle()
         counts["cancelled in a pause"] += 1
         calls = w.bank.calls[f"down {self.down['name']}", self.name]
