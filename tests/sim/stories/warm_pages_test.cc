@@ -83,13 +83,8 @@ class WarmPages : public Story {
   // The successor has a round with a new page of the shipment, but not yet its bytes.
   size_t hold_up_a_round(size_t number) {
     const size_t filter = cluster.hold({.types = {PulledPages::kType}});
-    const double before = cluster.primary(0).host().metric("storage_page_read_bytes_total");
     step(number);
-    cluster.run_for(10ms);
-    const double read = cluster.primary(0).host().metric("storage_page_read_bytes_total");
-    EXPECT_GE(read, before);
-    cluster.run_until(
-        "a pull", [&] { return cluster.primary(0).host().metric("storage_page_read_bytes_total") > read; });
+    cluster.run_until("a pull", [&] { return network().held() > 0; });
     cluster.run_for(5ms);
     return filter;
   }
@@ -219,6 +214,36 @@ TEST_F(WarmPages, TheyMoveWithTheShard) {
   for (const Node* node : old) carry_out(cluster, wire::RemoveCommand{node->member.name});
   cluster.drop({.types = {storage::PullPages::kType}});  // A new successor's copy would count as reads.
   EXPECT_LE(reads_for_a_resume(), kMostReads);
+}
+
+TEST_F(WarmPages, ThePrimaryReadsNothingToSendWhatItHasJustWritten) {
+  const Host& primary = cluster.primary(0).host();
+  const Host& successor = follower(true).host();
+  const double mirrored = successor.metric("storage_page_mirrored_bytes_total");
+  const size_t filter = cluster.hold({.types = {storage::PullPages::kType}});
+  step(0);
+  cluster.run_until("a pull", [&] { return network().held() > 0; });
+  const double reads = primary.metric("storage_page_reads_total");
+  let_go(filter);
+  EXPECT_GT(successor.metric("storage_page_mirrored_bytes_total"), mirrored);
+  EXPECT_EQ(primary.metric("storage_page_reads_total"), reads);
+}
+
+TEST_F(WarmPages, NorDoesItSendAnErasedRecordFromMemory) {
+  const size_t filter = cluster.hold({.types = {storage::PullPages::kType}});
+  step(0);
+  cluster.run_until("a pull", [&] { return network().held() > 0; });
+  const SeqNum tail = engine(0).tail();
+  engine(0).erase({shipment(0), tail});
+  const Host& successor = follower(true).host();
+  const double mirrored = successor.metric("storage_page_mirrored_bytes_total");
+  cluster.run_until("both purges", [&] {
+    return successor.metric("storage_unpurged_erasures") + cluster.primary(0).host().metric("storage_unpurged_erasures") == 0;
+  });
+  let_go(filter);
+  EXPECT_GT(successor.metric("storage_page_mirrored_bytes_total"), mirrored);
+  engine(0).erase_and_wait({shipment(0), tail});
+  EXPECT_EQ(cluster.find_on_disks(mark_of(0)), "");
 }
 
 TEST_F(WarmPages, ARecordThatOvertakesARoundIsNotMissed) {

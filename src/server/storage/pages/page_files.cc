@@ -166,6 +166,7 @@ void PageFiles::write(const Shared& file) {
         failed_files_ += status ? 0 : 1;
         if (!status) return remove(file);
         const size_t size_bytes = file->unwritten.front().size_bytes;
+        on_written(file->name.shard, file->name.file, {file->unwritten.front().memory.get(), size_bytes});
         file->name.file.size_bytes += size_bytes;
         written_bytes_ += size_bytes;
         unwritten_bytes_ -= size_bytes;

@@ -34,6 +34,9 @@ class PageFiles {
   uint64_t flush(std::optional<ShardId> shard = std::nullopt);
   bool has_flushed(uint64_t ticket) const;
 
+  // It is told of the blocks that each write has added at `file.size_bytes`.
+  std::function<void(ShardId shard, const PageFile& file, Bytes blocks)> on_written;
+
   void start_read(ShardId shard, PageAddress address, ReadDone done);
   void start_raw_read(ShardId shard, uint32_t number, uint64_t offset, size_t size_bytes, ReadDone done);
   const PendingReads& pending_reads() const { return pending_reads_; }

@@ -11,6 +11,7 @@ constexpr int kIdleRoundGap = 4;
 constexpr int kAnswerTimeout = 4;
 constexpr int kPatience = 60;  // Longer than a restart, which would otherwise cost a whole further copy.
 constexpr int kLeastPassGap = 40;
+constexpr int kFreshTime = 8;
 
 constexpr size_t kMostSlotsInRound = 16'384;
 // Past this, a pass takes the place of the list.
@@ -24,11 +25,21 @@ PageSender::PageSender(Context& context, const ReplicaLog& replica_log)
     : context_(context),
       replica_log_(replica_log),
       shard_(replica_log.shard()),
-      interval_(context.page_store.options().mirror_interval) {
+      interval_(context.page_store.options().mirror_interval),
+      fresh_(context.page_store.options(), context.page_store.fresh_bytes()) {
   context_.page_store.watch_sets(shard_, std::bind_front(&PageSender::on_set, this));
+  context_.page_store.watch_writes(shard_, std::bind_front(&PageSender::on_write, this));
 }
 
-PageSender::~PageSender() { context_.page_store.watch_sets(shard_, nullptr); }
+PageSender::~PageSender() {
+  context_.page_store.watch_sets(shard_, nullptr);
+  context_.page_store.watch_writes(shard_, nullptr);
+}
+
+void PageSender::on_write(const PageFile& file, Bytes blocks) {
+  if (std::ranges::any_of(successors_, [](const auto& it) { return it.second->answers; }))
+    fresh_.add(file, blocks, context_.purged, context_.env.now);
+}
 
 void PageSender::on_set(uint64_t key) {
   for (const auto& [address, successor] : successors_) {
@@ -64,15 +75,24 @@ bool PageSender::is_idle() const {
                               [](const auto& it) { return it.second->stage == Stage::kFlushing; });
 }
 
+// Under load, rounds come sooner, so that the blocks are pulled while they still fit in memory.
+bool PageSender::is_due(const Successor& successor) {
+  if (successor.stage == Stage::kFlushing) return false;
+  return context_.due(successor.next_at) ||
+         (successor.stage == Stage::kResting && successor.keeps_up && !successor.changed.empty() &&
+          fresh_.are_pressing());
+}
+
 void PageSender::poll() {
   PageStore& store = context_.page_store;
+  fresh_.drop_before(context_.env.now - kFreshTime * interval_);
   if (successors_.empty() && !store.has_slots(shard_)) return;
   if (context_.env.now >= choose_at_) {
     choose_at_ = context_.env.now + interval_;
     choose_successors();
   }
   for (const auto& [address, successor] : successors_) {
-    if (successor->stage != Stage::kFlushing && context_.due(successor->next_at)) begin_round(*successor);
+    if (is_due(*successor)) begin_round(*successor);
     if (successor->stage != Stage::kFlushing || !store.has_flushed(successor->flush_ticket)) continue;
     successor->round.files = store.files(shard_);
     if (context_.env.backlog_bytes(address) <= kMostBacklogBytes) context_.send(address, successor->round);
@@ -148,6 +168,7 @@ void PageSender::on_done(Address from, const PageRoundDone& done) {
   successor.next_at = now + (hurries ? 0s : was_empty ? kIdleRoundGap * interval_ : interval_);
   successor.trusted_until = now + kPatience * interval_;
   successor.answers = true;
+  successor.keeps_up = done.took_slots;
   successor.round.slots = {};
   successor.stage = Stage::kResting;
 }
@@ -165,6 +186,8 @@ void PageSender::on_pull(Address from, const PullPages& pull) {
     return;
   if (std::ranges::count(store.files(shard_), pull.file.id, &PageFile::id) == 0)
     return send_blocks(from, pull.file, {}, context_.state().erasures().count());
+  if (const std::optional<FreshBlocks::Run> run = fresh_.take(pull.file))
+    return send_blocks(from, pull.file, Bytes(run->blocks).substr(pull.file.size_bytes - run->offset), run->purged);
   successor.is_reading = true;
   store.start_raw_read(shard_, pull.file.number, pull.file.size_bytes, pull.size_bytes,
                        [this, from, file = pull.file, purged = context_.purged,

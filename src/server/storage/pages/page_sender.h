@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
+#include "server/storage/pages/fresh_blocks.h"
 #include "server/storage/pages/mirror_messages.h"
 #include "server/storage/replica/replica_log.h"
 
@@ -35,6 +36,7 @@ class PageSender {
     Time next_at;          // Of the next round. Each sign of life puts off that of one that was sent.
     Time trusted_until;    // After that, the next replica in the order gets the pages too.
     bool answers = false;  // If not, rounds carry no slots.
+    bool keeps_up = false;  // It took the last round's.
     PageRound round;
     uint64_t flush_ticket = 0;
     boost::unordered_flat_set<uint64_t> changed;
@@ -47,6 +49,8 @@ class PageSender {
 
   void choose_successors();
   void on_set(uint64_t key);
+  void on_write(const PageFile& file, Bytes blocks);
+  bool is_due(const Successor& successor);
   void begin_round(Successor& successor);
   void add_slots(Successor& successor);
   void forget_round(Successor& successor);
@@ -58,6 +62,7 @@ class PageSender {
   const ShardId shard_;
   const Duration interval_;
   std::map<Address, std::shared_ptr<Successor>> successors_;
+  FreshBlocks fresh_;
   Time choose_at_{};
   uint64_t rounds_ = 0;
 };

@@ -26,6 +26,7 @@ struct PageStore::Parts {
   struct Watchers {
     std::function<void(uint64_t)> on_set;
     std::function<void(uint64_t, Offset, bool)> on_mark;
+    std::function<void(const PageFile&, Bytes)> on_write;
   };
 
   struct Retired {
@@ -177,6 +178,7 @@ struct PageStore::Parts {
   std::vector<Watchers> watchers{};  // By shard.
   std::deque<Retired> retired{};
   size_t pulls = 0;
+  size_t fresh_bytes = 0;
   uint64_t mirrored_bytes = 0;
 
   uint64_t limit_bytes = 0;
@@ -198,7 +200,11 @@ struct PageStore::Parts {
       : env(env),
         options(std::move(given)),
         position_of(std::move(position_of)),
-        room(options, capacity_bytes, log, held_disk) {}
+        room(options, capacity_bytes, log, held_disk) {
+    files.on_written = [this](ShardId shard, const PageFile& file, Bytes blocks) {
+      if (const auto& watcher = watchers_of(shard).on_write) watcher(file, blocks);
+    };
+  }
 };
 
 PageStore::PageStore(Env& env, const PageOptions& options, uint64_t capacity_bytes, Log& log,
@@ -319,7 +325,12 @@ void PageStore::watch_marks(ShardId shard, std::function<void(uint64_t, Offset, 
   parts_->watchers_of(shard).on_mark = std::move(watcher);
 }
 
+void PageStore::watch_writes(ShardId shard, std::function<void(const PageFile&, Bytes)> watcher) {
+  parts_->watchers_of(shard).on_write = std::move(watcher);
+}
+
 size_t& PageStore::pulls() { return parts_->pulls; }
+size_t& PageStore::fresh_bytes() { return parts_->fresh_bytes; }
 
 void PageStore::start_read(ShardId shard, PageAddress address, ReadDone done) {
   parts_->files.start_read(shard, address, std::move(done));

@@ -92,8 +92,12 @@ class PageStore {
   // These are told of each `set`, and of each `mark_behind` and `revoke`, whether or not the tag has a slot.
   void watch_sets(ShardId shard, std::function<void(uint64_t key)> watcher);
   void watch_marks(ShardId shard, std::function<void(uint64_t key, Offset by, bool revokes)> watcher);
-  // The loop's pulls that are in flight.
+  // This is told of the blocks that each write has added at `file.size_bytes`. They have nothing that a purge
+  // which has ended was for.
+  void watch_writes(ShardId shard, std::function<void(const PageFile& file, Bytes blocks)> watcher);
+  // The loop's pulls that are in flight, and the size of its FreshBlocks.
   size_t& pulls();
+  size_t& fresh_bytes();
   // As `start_read`, for unchecked bytes below the file's `size_bytes`.
   void start_raw_read(ShardId shard, uint32_t number, uint64_t offset, size_t size_bytes, ReadDone done);
   // Adds whole blocks at `file.size_bytes`, and is false unless the file ends there. Zero begins a file, in
