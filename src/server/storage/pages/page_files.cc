@@ -175,7 +175,7 @@ void PageFiles::write(const Shared& file) {
       });
 }
 
-void PageFiles::start_read(ShardId shard, PageAddress address, ReadDone done) {
+void PageFiles::start_read(ShardId shard, PageAddress address, size_t lead_bytes, ReadDone done) {
   const Shared* file = find(shard, address.file);
   if (file == nullptr || address.size_bytes == 0 || address.size_bytes > format_.room_bytes())
     return done({});
@@ -183,10 +183,24 @@ void PageFiles::start_read(ShardId shard, PageAddress address, ReadDone done) {
     if (address.offset < extent.offset || address.offset >= extent.offset + extent.size_bytes) continue;
     // `done` may remove the file.
     const Shared kept = *file;
-    const Bytes rest = Bytes(extent.memory.get(), extent.size_bytes).substr(address.offset - extent.offset);
-    return done(format_.content_of(rest, address.check));
+    return hand_over({address.file, extent.offset, {extent.memory.get(), extent.size_bytes}}, address, done);
   }
-  read(*file, address.offset, address.size_bytes, address.check, std::move(done));
+  const bool is_lasting = (*file)->name.file.stream == PageStream::kLasting;
+  lead_bytes = is_lasting ? std::min<size_t>(lead_bytes, address.offset % format_.stripe_bytes) : 0;
+  read(*file, address.offset - lead_bytes, lead_bytes + address.size_bytes, address, std::move(done));
+}
+
+// `done` may start a read that ends at once.
+void PageFiles::hand_over(const AtHand& at_hand, PageAddress piece, const ReadDone& done) {
+  const AtHand outer = std::exchange(at_hand_, at_hand);
+  done(read_at_hand(piece));
+  at_hand_ = outer;
+}
+
+Bytes PageFiles::read_at_hand(PageAddress address) const {
+  const auto& [file, offset, bytes] = at_hand_;
+  if (address.file != file || address.offset < offset || address.offset - offset > bytes.size()) return {};
+  return format_.content_of(bytes.substr(address.offset - offset), address.check);
 }
 
 void PageFiles::start_raw_read(ShardId shard, uint32_t number, uint64_t offset, size_t size_bytes,
@@ -196,7 +210,7 @@ void PageFiles::start_raw_read(ShardId shard, uint32_t number, uint64_t offset, 
   read(*file, offset, size_bytes, std::nullopt, std::move(done));
 }
 
-void PageFiles::read(const Shared& file, uint64_t offset, size_t size_bytes, std::optional<uint32_t> check,
+void PageFiles::read(const Shared& file, uint64_t offset, size_t size_bytes, std::optional<PageAddress> piece,
                      ReadDone done) {
   const uint64_t end = file->name.file.size_bytes;
   if (offset > end || size_bytes > end - offset) return done({});
@@ -206,7 +220,7 @@ void PageFiles::read(const Shared& file, uint64_t offset, size_t size_bytes, std
   read.file = file;
   read.offset = offset;
   read.size_bytes = size_bytes;
-  read.check = check;
+  read.piece = piece;
   read.done = std::move(done);
   pending_reads_.size() < kMostReadsInFlight ? issue(read) : queued_reads_.push_back(&read);
 }
@@ -233,7 +247,11 @@ void PageFiles::on_read(Read& read, const Status& status) {
   Bytes bytes(read.memory.get() + read.offset % kBlockBytes, read.size_bytes);
   if (!status || read.file->is_removed) bytes = {};
   read.file.reset();
-  std::exchange(read.done, nullptr)(read.check ? format_.content_of(bytes, *read.check) : bytes);
+  if (const ReadDone done = std::exchange(read.done, nullptr); read.piece) {
+    hand_over({read.piece->file, read.offset, bytes}, *read.piece, done);
+  } else {
+    done(bytes);
+  }
   if (read.memory_bytes > kKeptReadBytes || idle_reads_.size() > 2 * kMostReadsInFlight) read = {};
   idle_reads_.push_back(&read);
 }

@@ -37,7 +37,8 @@ class PageFiles {
   // It is told of the blocks that each write has added at `file.size_bytes`.
   std::function<void(ShardId shard, const PageFile& file, Bytes blocks)> on_written;
 
-  void start_read(ShardId shard, PageAddress address, ReadDone done);
+  void start_read(ShardId shard, PageAddress address, size_t lead_bytes, ReadDone done);
+  Bytes read_at_hand(PageAddress address) const;
   void start_raw_read(ShardId shard, uint32_t number, uint64_t offset, size_t size_bytes, ReadDone done);
   const PendingReads& pending_reads() const { return pending_reads_; }
   uint64_t loads_finished() const { return loads_finished_; }
@@ -93,12 +94,19 @@ class PageFiles {
     Shared file;
     uint64_t offset = 0;
     size_t size_bytes = 0;
-    std::optional<uint32_t> check;  // Empty for raw blocks.
+    std::optional<PageAddress> piece;  // Empty for raw blocks.
     ReadDone done;
     BlockMemory memory;
     size_t memory_bytes = 0;
     uint64_t sweeps_done = 0;
     PendingReads::Id id = 0;
+  };
+
+  // Bytes of a file that are in memory.
+  struct AtHand {
+    uint32_t file = 0;
+    uint64_t offset = 0;
+    Bytes bytes;
   };
 
   const Shared* find(ShardId shard, uint32_t number) const;
@@ -110,9 +118,10 @@ class PageFiles {
   void write(const Shared& file);
   void remove(const Shared& file);
 
-  void read(const Shared& file, uint64_t offset, size_t size_bytes, std::optional<uint32_t> check,
+  void read(const Shared& file, uint64_t offset, size_t size_bytes, std::optional<PageAddress> piece,
             ReadDone done);
   void issue(Read& read);
+  void hand_over(const AtHand& at_hand, PageAddress piece, const ReadDone& done);
   void on_read(Read& read, const Status& status);
 
   void start_errand();
@@ -134,6 +143,7 @@ class PageFiles {
   std::deque<Read*> queued_reads_;
   PendingReads pending_reads_;
   uint64_t loads_finished_ = 0;
+  AtHand at_hand_;
 
   bool has_errand_ = false;
   Time errand_at_{};

@@ -2,6 +2,7 @@
 
 #include "server/ordering/succession.h"
 #include "server/storage/pages/page_store.h"
+#include "server/storage/pages/knobs.h"
 
 namespace metalog::storage {
 namespace {
@@ -37,7 +38,7 @@ PageSender::~PageSender() {
 }
 
 void PageSender::on_write(const PageFile& file, Bytes blocks) {
-  if (std::ranges::any_of(successors_, [](const auto& it) { return it.second->answers; }))
+  if (kFresh && std::ranges::any_of(successors_, [](const auto& it) { return it.second->answers; }))
     fresh_.add(file, blocks, context_.purged, context_.env.now);
 }
 

@@ -333,8 +333,14 @@ size_t& PageStore::pulls() { return parts_->pulls; }
 size_t& PageStore::fresh_bytes() { return parts_->fresh_bytes; }
 
 void PageStore::start_read(ShardId shard, PageAddress address, ReadDone done) {
-  parts_->files.start_read(shard, address, std::move(done));
+  start_read(shard, address, 0, std::move(done));
 }
+
+void PageStore::start_read(ShardId shard, PageAddress address, size_t lead_bytes, ReadDone done) {
+  parts_->files.start_read(shard, address, lead_bytes, std::move(done));
+}
+
+Bytes PageStore::read_at_hand(PageAddress address) const { return parts_->files.read_at_hand(address); }
 
 void PageStore::start_raw_read(ShardId shard, uint32_t number, uint64_t offset, size_t size_bytes,
                                ReadDone done) {

@@ -68,6 +68,10 @@ class PageStore {
   // Takes at most one read. `done` runs in a later turn or at once. It gets the checked content, which lasts
   // for the call, or nothing if that is lost. It never gets what a purge that has ended was for.
   void start_read(ShardId shard, PageAddress address, ReadDone done);
+  // The same, but in a lasting file it reads so many earlier bytes too. While `done` runs, `read_at_hand`
+  // gives the content of any piece that lies in those, and otherwise nothing.
+  void start_read(ShardId shard, PageAddress address, size_t lead_bytes, ReadDone done);
+  Bytes read_at_hand(PageAddress address) const;
   const PendingReads& pending_reads() const;
   uint64_t loads_finished() const;
 
