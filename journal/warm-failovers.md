@@ -22,7 +22,7 @@ Filling only every third record would save no read, since the other two have lef
 One follower, the *successor*, keeps a copy of the primary's files of pages and of its table. It works in rounds:
 
 1. The primary writes out what it has appended, and sends its files' sizes, the slots that have changed, and how far it had settled.
-2. The successor pulls the bytes that it lacks. The primary reads them from its disk, so the steady state and a whole copy are one piece of code.
+2. The successor pulls the bytes that it lacks. The steady state and a whole copy are one piece of code. The primary reads them from its disk, unless it [still has them in memory](less-than-a-head.md#the-mirror).
 3. Once it has the bytes and has settled as far, it takes the slots. It then repeats what it has settled since, which marks or revokes some of them again.
 
 The order of succession is the same under every primary, so a failover and the way back stay within two replicas. If the successor is silent for 15 s, the next gets the pages too. While a shard moves, so does a replica that will stay.
@@ -37,7 +37,7 @@ The order of succession is the same under every primary, so a failover and the w
 ### How it meets the rest
 | | rule |
 | --- | --- |
-| erasures | A primary sends no bytes while it is purging, and says how many erasures it had purged. The successor refuses them if it knows of more. It purges its copies as it does its own files. |
+| erasures | Both ends sweep the blocks for the erasures that they know of. At first they [waited for the purge](bugs/erasures/steady-erasures-keep-pages-from-the-successor.md). The successor purges its copies as it does its own files. |
 | trims, holds | The successor takes slots only once it has applied the same entry of the metalog. A release that it has settled since revokes the slot again. |
 | restores | The messages carry the stamp, as replication does. |
 | upgrades | Nothing is sent before cluster version 3. |

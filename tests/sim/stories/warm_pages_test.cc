@@ -238,7 +238,9 @@ TEST_F(WarmPages, NorDoesItSendAnErasedRecordFromMemory) {
   const Host& successor = follower(true).host();
   const double mirrored = successor.metric("storage_page_mirrored_bytes_total");
   cluster.run_until("both purges", [&] {
-    return successor.metric("storage_unpurged_erasures") + cluster.primary(0).host().metric("storage_unpurged_erasures") == 0;
+    return successor.metric("storage_unpurged_erasures") +
+               cluster.primary(0).host().metric("storage_unpurged_erasures") ==
+           0;
   });
   let_go(filter);
   EXPECT_GT(successor.metric("storage_page_mirrored_bytes_total"), mirrored);

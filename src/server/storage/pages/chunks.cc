@@ -140,14 +140,19 @@ void Chunks::stow(const TagKey& tag, SeqNum after, Bytes items, bool stores, boo
 }
 
 void Chunks::move_out(CachedPage& head, size_t count) {
-  Page& page = head.page;
+  const Page& page = head.page;
   const size_t end = page.chunks().size();
   const bool is_vetted = head.vetted == context_.state().erasures().count();
   List list;
   stow(page.facts.tag, page.chunk_from(end),
        page.items(std::min(page.first_after(page.facts.from), count), count), is_vetted && shelf_.is_keeper(),
        is_vetted && (head.is_replayed || !memory_.is_tight()), list);
-  page.replace_chunks(end, end, list);
+  replace_oldest(head, count, list);
+}
+
+void Chunks::replace_oldest(CachedPage& head, size_t count, std::span<const PageChunk> chunks) {
+  Page& page = head.page;
+  page.replace_chunks(page.chunks().size(), page.chunks().size(), chunks);
   // A buffer that a long answer has grown would go on counting.
   const size_t left_bytes = page.items(count, page.count()).size();
   memory_.recycle(page.move_to(memory_.new_buffer(left_bytes + kSpareBytes), count));

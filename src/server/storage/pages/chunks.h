@@ -54,6 +54,8 @@ class Chunks {
 
   // Moves the head's oldest `count` records to chunks.
   void move_out(CachedPage& head, size_t count);
+  // The same, if these chunks have them already.
+  void replace_oldest(CachedPage& head, size_t count, std::span<const PageChunk> chunks);
   // Takes all the tag's records in (after, upto], which is a part of the gap at `index`. They rise.
   void mend(CachedPage& head, size_t index, SeqNum after, SeqNum upto, Bytes items);
 

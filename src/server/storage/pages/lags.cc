@@ -8,13 +8,12 @@ Lags::Lag& Lags::list(const TagKey& tag, uint64_t position) {
     found->second = {.low = tag.low, .place = first_place_ + static_cast<uint32_t>(queue_.size())};
     queue_.push_back({slot_key(tag), position});
   }
-  ++found->second.gained;
   return found->second;
 }
 
 void Lags::add(const TagKey& tag, uint64_t position, PageAddress head, SeqNum whole_through) {
   Lag& lag = list(tag, position);
-  lag = {tag.low, whole_through, head.check, 1, lag.place};
+  lag = {tag.low, whole_through, head.check, lag.place};
 }
 
 const Lags::Lag* Lags::find_covering(const TagKey& tag) const {

@@ -20,11 +20,6 @@ class Lags {
   void add(const TagKey& tag, uint64_t position, PageAddress head, SeqNum whole_through);
   void remove(uint64_t key) { lags_.erase(key); }
 
-  // How many records the tag's page lacks. Very many, if that isn't known.
-  size_t gained(const TagKey& tag) const {
-    const Lag* lag = find_covering(tag);
-    return lag != nullptr ? lag->gained : SIZE_MAX;
-  }
   size_t size() const { return lags_.size(); }
   // Whether the tag is listed, and has been ever since its head was whole.
   bool covers(const TagKey& tag) const;
@@ -39,7 +34,6 @@ class Lags {
     uint64_t low = 0;  // The rest of the tag's key.
     SeqNum whole_through;
     uint32_t head_check = 0;
-    uint32_t gained = 0;
     uint32_t place = 0;  // Tells its entry in the queue from those of the tag's earlier lags.
   };
   struct Entry {

@@ -96,9 +96,9 @@ void Page::shorten(SeqNum kept_from, size_t most) {
   replace_chunks(0, count, {});
 }
 
-PageSlot Page::slot_at(PageAddress head) const {
+PageSlot slot_of(PageAddress head, std::span<const PageChunk> chunks) {
   PageSlot slot{.head = head};
-  for (const PageChunk& chunk : chunks_) {
+  for (const PageChunk& chunk : chunks) {
     if (chunk.is_gap()) continue;
     slot.chunk_bytes += chunk.address.size_bytes;
     if (slot.oldest_chunk_file == 0 || chunk.address.file < slot.oldest_chunk_file)

@@ -58,6 +58,9 @@ struct PageHead {
   Bytes items;
 };
 
+// For the table.
+PageSlot slot_of(PageAddress head, std::span<const PageChunk> chunks);
+
 class Page {
  public:
   // False if the items are malformed, or don't rise. They are copied into `buffer`.
@@ -95,8 +98,6 @@ class Page {
   void extend_up(SeqNum cut);
   // Gives up the chunks that lie below `from` or `kept_from`, and the oldest of any beyond `most`.
   void shorten(SeqNum kept_from, size_t most);
-  // For a slot of the table.
-  PageSlot slot_at(PageAddress head) const;
 
   PageFacts facts;
 

@@ -2,7 +2,6 @@
 
 #include "server/ordering/succession.h"
 #include "server/storage/pages/page_store.h"
-#include "server/storage/pages/knobs.h"
 
 namespace metalog::storage {
 namespace {
@@ -38,7 +37,7 @@ PageSender::~PageSender() {
 }
 
 void PageSender::on_write(const PageFile& file, Bytes blocks) {
-  if (kFresh && std::ranges::any_of(successors_, [](const auto& it) { return it.second->answers; }))
+  if (std::ranges::any_of(successors_, [](const auto& it) { return it.second->answers; }))
     fresh_.add(file, blocks, context_.purged, context_.env.now);
 }
 
@@ -79,9 +78,8 @@ bool PageSender::is_idle() const {
 // Under load, rounds come sooner, so that the blocks are pulled while they still fit in memory.
 bool PageSender::is_due(const Successor& successor) {
   if (successor.stage == Stage::kFlushing) return false;
-  return context_.due(successor.next_at) ||
-         (successor.stage == Stage::kResting && successor.keeps_up && !successor.changed.empty() &&
-          fresh_.are_pressing());
+  return context_.due(successor.next_at) || (successor.stage == Stage::kResting && successor.keeps_up &&
+                                             !successor.changed.empty() && fresh_.are_pressing());
 }
 
 void PageSender::poll() {
@@ -188,7 +186,8 @@ void PageSender::on_pull(Address from, const PullPages& pull) {
   if (std::ranges::count(store.files(shard_), pull.file.id, &PageFile::id) == 0)
     return send_blocks(from, pull.file, {}, context_.state().erasures().count());
   if (const std::optional<FreshBlocks::Run> run = fresh_.take(pull.file))
-    return send_blocks(from, pull.file, Bytes(run->blocks).substr(pull.file.size_bytes - run->offset), run->purged);
+    return send_blocks(from, pull.file, Bytes(run->blocks).substr(pull.file.size_bytes - run->offset),
+                       run->purged);
   successor.is_reading = true;
   store.start_raw_read(shard_, pull.file.number, pull.file.size_bytes, pull.size_bytes,
                        [this, from, file = pull.file, purged = context_.purged,

@@ -33,9 +33,9 @@ class PageSender {
 
   struct Successor {
     Stage stage = Stage::kResting;
-    Time next_at;          // Of the next round. Each sign of life puts off that of one that was sent.
-    Time trusted_until;    // After that, the next replica in the order gets the pages too.
-    bool answers = false;  // If not, rounds carry no slots.
+    Time next_at;           // Of the next round. Each sign of life puts off that of one that was sent.
+    Time trusted_until;     // After that, the next replica in the order gets the pages too.
+    bool answers = false;   // If not, rounds carry no slots.
     bool keeps_up = false;  // It took the last round's.
     PageRound round;
     uint64_t flush_ticket = 0;

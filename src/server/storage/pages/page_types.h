@@ -12,7 +12,7 @@ struct PageOptions {
   bool are_enabled() const { return memory_bytes > 0; }
 
   size_t memory_bytes = 128 * kMiB;
-  size_t head_bytes = 2300;    // A head with more gives all but its newest record to a chunk.
+  size_t head_bytes = 2300;    // A head's records go to a chunk at about this size.
   size_t stripe_bytes = kMiB;  // Two or more whole blocks.
   uint64_t most_bytes = UINT64_MAX;
   size_t most_files = 1024;          // All are open.
