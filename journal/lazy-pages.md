@@ -42,11 +42,12 @@ Random runs have 4 kB of the log in memory in most seeds, so lags are due all th
 | | |
 | --- | --- |
 | a failover | The successor keeps its own lags. A takeover doesn't count as quiet, or the pause before it would begin a round of healing at the worst moment. |
-| a boot | The lags are lost, and the log's newest part is loaded again. The primary fills the pages that are behind at once, 16 at a time, for as long as those records can be in memory. **Births that were still to come are lost,** as before, so those tags get a page with their first cold read. |
+| a boot | The lags are lost, and the log's newest part is loaded again. The primary fills the pages that are behind at the pace of one for each new entry. At first it filled them at once, which took reads from the resumes that follow a restart, though no record was leaving. Pacing by the log's position failed too, since that jumps by 4 GiB with a boot's first write. **Births that were still to come are lost,** as before, so those tags get a page with their first cold read. |
 | choosing a warm primary | Most pages of busy tags are behind now, so all slots count. A replica that nobody mirrors to still gives its pages up within a minute. |
 | trims | A trimmed segment leaves memory early. Once there are trims, a lag is due after half of the stored log, if that is sooner, but not before 256 MiB. |
 | releases, erasures, restores, quotas | As before. A lag has no data. |
 | upgrades | No format changed. Beside a primary of 0.6.0 with over half of its pages behind, an upgraded successor keeps its own pages in place of copying. |
+| the check of answers | One random seed in 1,500 failed it: a page named a held tag's floor for a fetch that ended below the trim point, where the general path hadn't looked the hold up. Both are true, so the check now compares such a floor with the hold itself. |
 | memory | A lag takes about 65 bytes, on the primary and the successor. At worst there is one for each record in memory. |
 
 Reading the code showed an older flaw: a birth that had to wait for the index took the *previous* answer's "lacks records" for its own, and could give up. It now has its own.

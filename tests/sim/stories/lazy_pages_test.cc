@@ -118,7 +118,7 @@ TEST_F(LazyPages, CatchUpAfterABootThoughTheLoopIsNeverQuiet) {
   cluster.power_cycle_all();
   step(busy);
   hand_over_to(warm);  // So few pages don't sway the choice.
-  stay_busy_for(2s);
+  let_memory_go();
   ASSERT_EQ(metric("storage_pages"), kFlows + 1);
   EXPECT_LE(metric("storage_pages_behind"), kFlows / 4);
   expect_replays_from_pages();
