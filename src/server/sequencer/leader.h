@@ -83,6 +83,8 @@ class Leader {
   Time next_cut_at_{};
   Time review_at_{};
   Time chores_at_{};
+  Time shards_checked_until_{};
+  bool has_shard_down_ = false;
   Time moves_at_{};
   Time in_touch_at_;
   std::map<Address, Sought> sought_;  // By the sequencer that was asked.

@@ -38,6 +38,7 @@ class Scheduler {
   // Answers the replicas' fetches, and does the rest of their work.
   void end_turn();
 
+  void note_changed(size_t place) { slots_[place].changed = true; }
   // Visits the places, in the list that was assigned, of the replicas whose durable length or epoch may have
   // changed since the last call.
   template <class Visit>

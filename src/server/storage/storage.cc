@@ -22,6 +22,7 @@
 #include "server/storage/reads/fetcher.h"
 #include "server/storage/scheduler.h"
 #include "server/storage/strain_gauge.h"
+#include "server/storage/sweeps.h"
 #include "server/storage/trim/footprint.h"
 #include "server/storage/trim/refill_estimate.h"
 #include "server/storage/trim/room_gauge.h"
@@ -269,6 +270,7 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
     ShardId shard = 0;
     std::unique_ptr<Replica> replica;
     wire::ShardReport reported;
+    Time repeated_until{};
   };
 
   Replica* find(ShardId shard) const { return scheduler_.find(shard); }
@@ -413,7 +415,11 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
       busy_report_at_ = {};
   }
   void on_snapshot() override { follow_metalog(); }
-  void on_new_upstream() override { report_at_ = {}; }
+  void on_new_upstream() override { report_all_soon(); }
+  void report_all_soon() {
+    report_at_ = {};
+    sweeps_.hurry(env_.now);
+  }
 
   // The disk is left alone until the metalog names this boot. From then on the state is newer than
   // anything that an earlier boot saw, so it can judge what the disk holds.
@@ -429,7 +435,7 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
         return named == BootId{} ? env_.reboot("the metalog no longer names this boot")
                                  : env_.halt(kDisplaced);
       }
-      if (std::exchange(replaces_, named) != named) report_at_ = {};
+      if (std::exchange(replaces_, named) != named) report_all_soon();
       return;
     }
     // A restored metalog may name the boot that this one replaced, and must not take this one back.
@@ -607,7 +613,8 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
     context_.wake_at(lines_due);
     context_.background.begin_turn(env_.now, users(lines_due != kNever || context_.disk_line.size() > 0),
                                    replica_watch_.has_newcomers());
-    if (report_at_ <= env_.now) scheduler_.wake_all();
+    is_sweeping_ = report_at_ <= env_.now && sweeps_.is_due(env_.now);
+    if (is_sweeping_) scheduler_.wake_all();
     context_.pull_window.poll(log_->durable_position(), env_.now);
     scheduler_.begin_turn();
     fetches_.serve();
@@ -653,7 +660,11 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
     if (way == Address()) return;
     report_.shards.clear();
     report_.closed.clear();
-    // The turn of a heartbeat has polled every replica, so it finds them all among these.
+    // A heartbeat repeats what has changed of late, since a report may be lost. The turn of a sweep has
+    // polled every replica, so it finds them all among these.
+    for (size_t place = 0; all && place < hosted_.size(); ++place) {
+      if (env_.now < hosted_[place].repeated_until) scheduler_.note_changed(place);
+    }
     scheduler_.take_changed([&](size_t place) {
       Hosted& hosted = hosted_[place];
       wire::ShardReport now = hosted.replica->report();
@@ -661,11 +672,12 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
       if (is_outdated(hosted.shard)) now.durable = {};  // A restart would discard it again.
       const bool moved = now.epoch != hosted.reported.epoch || now.durable != hosted.reported.durable;
       if (moved) busy_until_ = env_.now + kBusyFor;
+      if (now != hosted.reported) hosted.repeated_until = env_.now + Sweeps::kRepeatFor;
       if (all || moved) report_.shards.push_back(hosted.reported = now);
       if (const auto closed = all ? hosted.replica->closed_links() : std::nullopt)
         report_.closed.push_back(*closed);
     });
-    CHECK(!all || report_.shards.size() == hosted_.size());
+    CHECK(!is_sweeping_ || report_.shards.size() == hosted_.size());
     if (!all && report_.shards.empty() && env_.now < busy_report_at_)
       return context_.wake_at(busy_report_at_);
     // Only a short silence shows the leader a short stall, and an idle loop's stalls harm no one.
@@ -681,7 +693,7 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
     report_.anchored = anchor_.seen().index;
     report_.disk_hangs = congestion_.stuck() || is_stuck_read_only();
     // A copy that didn't fit is deleted at once, but the leader must still give that newcomer up.
-    if (all)
+    if (is_sweeping_)
       lacks_room_for_a_copy_ =
           std::ranges::any_of(hosted_, &Replica::is_newcomer_without_room, &Hosted::replica);
     report_.disk_full = log_->full() || lacks_room_for_a_copy_;
@@ -701,6 +713,7 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
     if (feed_.state().version() >= kThirdClusterVersion) strain_gauge_.tell(way);
     if (all && registered_) room_gauge_.tell(way);
     if (all) answer_forgetting(way);
+    if (is_sweeping_) sweeps_.note_done(env_.now, hosted_.size());
     if (all) context_.wake_at(report_at_ = env_.now + wire::kReportInterval);
   }
 
@@ -768,6 +781,8 @@ class Storage final : public Actor, public ExtraWork, private Feed::Listener {
   Time report_at_{};
   Time busy_report_at_ = kNever;
   Time busy_until_{};
+  Sweeps sweeps_;
+  bool is_sweeping_ = false;  // In this turn.
   uint64_t seen_erasures_ = 0;
   Address asking_relay_{};  // One that is answered in this turn.
 };

@@ -20,6 +20,7 @@ constexpr Duration kFirstPrimaryWait = 1s;
 constexpr Duration kSpreadInterval = 100ms;
 constexpr size_t kShardsPerSpreadMove = 12;
 constexpr size_t kMostSpreadMoves = 8;
+constexpr size_t kRoundsToSpreadAll = 32;  // Thousands of shards would otherwise take minutes.
 // Under load, a loop takes another's primaries at such a pace that it shows in time when it is full.
 constexpr Duration kTimeToTakeAll = 3s;
 constexpr Duration kSteady = 2s;
@@ -405,7 +406,9 @@ std::optional<entry::Boot> Failover::relieve(ShardId shard) {
 // end.
 void Failover::spread(entry::ShardChanges& entry) {
   const Time now = clock_.now();
-  const size_t most = std::clamp<size_t>(tip_.shard_count() / kShardsPerSpreadMove, 1, kMostSpreadMoves);
+  const size_t shards = tip_.shard_count();
+  const size_t most = std::max(std::clamp<size_t>(shards / kShardsPerSpreadMove, 1, kMostSpreadMoves),
+                               shards / kRoundsToSpreadAll);
   for (ShardId id = 0; id < tip_.shard_count() && entry.changes.size() < most; ++id) {
     const ShardState& state = tip_.shard(id);
     const Load from = load_of(state.primary);
