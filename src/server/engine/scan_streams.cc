@@ -54,6 +54,11 @@ bool ScanStreams::meets_silence(const Selection& selection, SeqNum low) const {
   });
 }
 
+std::optional<ShardId> ScanStreams::awaited_in_vain(Token stream) {
+  const std::optional<ShardId> shard = at(stream).awaited();
+  return shard && silent_.has(*shard) ? shard : std::nullopt;
+}
+
 // Only a restore or an erasure changes ordered records, so otherwise it doesn't matter whose page came
 // before.
 Token ScanStreams::acquire(Token scan, const Caller& caller, const Selection& selection, SeqNum from) {

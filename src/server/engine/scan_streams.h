@@ -17,6 +17,8 @@ class ScanStreams {
   size_t bytes_for(const Selection& selection, SeqNum low) const;
   // Whether it would ask a shard that doesn't answer.
   bool meets_silence(const Selection& selection, SeqNum low) const;
+  // The shard that the stream waits for, if that is such a one.
+  std::optional<ShardId> awaited_in_vain(Token stream);
   // The stream that an earlier page left at this position, or else a new one. It is the scan's until
   // `release`.
   Token acquire(Token scan, const Caller& caller, const Selection& selection, SeqNum from);

@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kSparePages = 4;
 constexpr Duration kLongestSearch = 200ms;
-// How often a scan with a permit looks whether it waits for a silent shard.
-constexpr Duration kPermitReview = 200ms;
+// How often a scan looks whether it waits for a silent shard.
+constexpr Duration kReviewInterval = 200ms;
 // A page that is filled to this needs no permit, even with its last record.
 constexpr size_t kPageBytesInSilence = kSmallPageBytes / 2;
 
@@ -141,8 +141,7 @@ bool Scans::make_room(Scan& scan, size_t records, size_t size_bytes) {
     return false;
   }
   scan.stage = Stage::kFetching;
-  slots_.set_timer(scan, std::min(scan.caller.deadline,
-                                  scan.caller.large_page ? context_.env.now + kPermitReview : kNever));
+  slots_.set_timer(scan, std::min(scan.caller.deadline, context_.env.now + kReviewInterval));
   return true;
 }
 
@@ -167,6 +166,17 @@ void Scans::wait_again(Scan& scan) {
   drop_stream(scan);
   scan.query.after = scan.snapshot;
   begin_or_wait(scan);
+}
+
+// One that waits for a silent shard must keep neither a permit nor scarce memory from the others.
+void Scans::review(Scan& scan) {
+  if (scan.caller.large_page && meets_silence(scan)) return yield_permit(scan);
+  const bool may_shed = context_.clients.is_short_of_memory() && !scan.caller.blocking;
+  const std::optional<ShardId> silent = may_shed ? streams_.awaited_in_vain(scan.stream) : std::nullopt;
+  if (!silent) return advance(scan);
+  if (scan.count > 0) return finish(scan);
+  context_.clients.put_off(scan.caller, *silent, false);
+  close(scan);
 }
 
 // It answers with what it has, or else waits for the shard with a small page.
@@ -207,8 +217,7 @@ void Scans::close(Scan& scan) {
 
 void Scans::on_timer(Scan& scan) {
   if (scan.stage == Stage::kWaiting) return begin(scan);
-  if (context_.env.now < scan.caller.deadline)
-    return scan.caller.large_page && meets_silence(scan) ? yield_permit(scan) : advance(scan);
+  if (context_.env.now < scan.caller.deadline) return review(scan);
   std::string awaited = scan.stage == Stage::kAwaitsBarrier ? "the sequencers" : "other large reads";
   if (scan.stage == Stage::kFetching) {
     if (const auto shard = streams_.at(scan.stream).awaited()) awaited = text("shard ", *shard);

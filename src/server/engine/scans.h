@@ -60,6 +60,7 @@ class Scans {
   bool meets_silence(const Scan& scan) const {
     return streams_.meets_silence(scan.selection, scan.query.after);
   }
+  void review(Scan& scan);
   void yield_permit(Scan& scan);
   void drop_stream(Scan& scan);
   void refuse_sleepers();

@@ -89,6 +89,11 @@ TEST_F(DeadShardAndSmallEngines, SoDoItsReads) {
   expect_room_beside([&](int /*i*/) { return engine(0).start(Read{.tag = other_tag}, 60s); });
 }
 
+TEST_F(DeadShardAndSmallEngines, SoDoScansThatNeedIt) {
+  append_many(other_tag, 20, kKiB);
+  expect_room_beside([&](int i) { return engine(0).start(Read{.limit = i % 4 == 0 ? 4U : 1U}, 60s); });
+}
+
 TEST_F(DeadShard, ItsOpenLinkLearnsTheNumberOfADeletedRecord) {
   const SeqNum linked = link_and_kill();
   expect_to_free_space(0);
