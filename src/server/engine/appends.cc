@@ -329,9 +329,16 @@ void Appends::on_reply(const wire::ShardAppendReply& reply) {
 
 // Its credit is its home's, and appends with links to other shards need that.
 void Appends::wait_for_stalled_link(Append& append) {
+  if (context_.clients.is_short_of_memory()) return put_off(append, Clients::kShardOfALink);
   credits_for(append).cancel(append.loan);
   append.met_stalled_link = true;
   rest(append, kStalledLinkPause);
+}
+
+void Appends::put_off(Append& append, ShardId awaited) {
+  leave_in_doubt(append);
+  context_.clients.put_off(append.caller, awaited, append.sends > 0);
+  close(append);
 }
 
 void Appends::rest(Append& append, Duration longest) {
@@ -710,11 +717,7 @@ void Appends::poll() {
   barrier_queue_.drain(slots_, [&](Append& append) { on_barrier(append); });
   slots_.fire_timers(context_.env.now, [&](Append& append) { on_timer(append); });
   for (Credits* credits : {&plain_credits_, &linked_credits_, &batch_credits_}) {
-    credits->shed(slots_, [&](Append& append) {
-      leave_in_doubt(append);
-      context_.clients.put_off(append.caller, append.shard, append.sends > 0);
-      close(append);
-    });
+    credits->shed(slots_, [&](Append& append) { put_off(append, append.shard); });
     credits->grant(slots_, [&](Append& append) { send(append); });
   }
   if (accepted_count_ > 0 && slots_.size() > 0) context_.feed.expect_entry();

@@ -178,6 +178,7 @@ class Appends {
   [[gnu::noinline]] void back_off(Append& append);
   [[gnu::noinline]] void on_refusal(Append& append, const wire::ShardAppendReply& reply);
   void wait_for_stalled_link(Append& append);
+  void put_off(Append& append, ShardId awaited);
   void rest(Append& append, Duration longest);
   bool may_have_made(const Append& append, SeqNum record) const;
   void refuse_as_erased(Append& append, SeqNum record);

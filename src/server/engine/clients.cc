@@ -197,9 +197,10 @@ void Clients::refuse_put_off() {
   for (; put_off_.size() > most_kept || next_timer() <= env_.now; put_off_.pop()) {
     const PutOff& next = put_off_.top();
     if (!accounts_.contains(next.client)) continue;
-    refuse(
-        {next.client, next.request},
-        {ErrorCode::kUnavailable, text("timed out waiting for shard ", next.shard), {}, next.maybe_applied});
+    const std::string awaited =
+        next.shard == kShardOfALink ? "the shard of a further tag" : text("shard ", next.shard);
+    refuse({next.client, next.request},
+           {ErrorCode::kUnavailable, "timed out waiting for " + awaited, {}, next.maybe_applied});
   }
 }
 

@@ -187,6 +187,7 @@ class Clients {
   // Frees the memory of a request whose shard is silent, and refuses it a while later. At once, its client
   // would keep repeating it, and as `overloaded`, would slow its calls to all shards.
   void put_off(const Caller& caller, ShardId shard, bool maybe_applied);
+  static constexpr ShardId kShardOfALink = std::numeric_limits<ShardId>::max();  // Only its home knows which.
   // The `missing` items are left out if there is no room for them.
   void refuse_as_conflict(const Caller& caller, const Refusal& refusal, Bytes missing);
   void release(const Caller& caller) {

@@ -89,6 +89,12 @@ TEST_F(DeadShardAndSmallEngines, SoDoItsReads) {
   expect_room_beside([&](int /*i*/) { return engine(0).start(Read{.tag = other_tag}, 60s); });
 }
 
+TEST_F(DeadShardAndSmallEngines, SoDoAppendsWithAFurtherTagThere) {
+  expect_room_beside([&](int i) {
+    return engine(0).start(append_of(tag, text("linked", i), {.data = data, .also = {other_tag}}), 60s);
+  });
+}
+
 TEST_F(DeadShardAndSmallEngines, SoDoScansThatNeedIt) {
   append_many(other_tag, 20, kKiB);
   expect_room_beside([&](int i) { return engine(0).start(Read{.limit = i % 4 == 0 ? 4U : 1U}, 60s); });
