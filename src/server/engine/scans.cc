@@ -11,6 +11,7 @@ constexpr size_t kSparePages = 4;
 constexpr Duration kLongestSearch = 200ms;
 // How often a scan looks whether it waits for a silent shard.
 constexpr Duration kReviewInterval = 200ms;
+constexpr Duration kRest = 1s;
 // A page that is filled to this needs no permit, even with its last record.
 constexpr size_t kPageBytesInSilence = kSmallPageBytes / 2;
 
@@ -175,7 +176,17 @@ void Scans::review(Scan& scan) {
   const std::optional<ShardId> silent = may_shed ? streams_.awaited_in_vain(scan.stream) : std::nullopt;
   if (!silent) return advance(scan);
   if (scan.count > 0) return finish(scan);
-  context_.clients.put_off(scan.caller, *silent, false);
+  drop_stream(scan);
+  scan.stage = Stage::kResting;
+  scan.awaited = *silent;
+  slots_.set_timer(scan, std::min(scan.caller.deadline, context_.env.now + kRest));
+}
+
+// If memory is still short, even the bare requests may be too many.
+void Scans::end_rest(Scan& scan) {
+  const bool is_stuck = context_.clients.is_short_of_memory() && meets_silence(scan);
+  if (!is_stuck && context_.env.now < scan.caller.deadline) return begin(scan);
+  context_.clients.put_off(scan.caller, scan.awaited, false);
   close(scan);
 }
 
@@ -217,6 +228,7 @@ void Scans::close(Scan& scan) {
 
 void Scans::on_timer(Scan& scan) {
   if (scan.stage == Stage::kWaiting) return begin(scan);
+  if (scan.stage == Stage::kResting) return end_rest(scan);
   if (context_.env.now < scan.caller.deadline) return review(scan);
   std::string awaited = scan.stage == Stage::kAwaitsBarrier ? "the sequencers" : "other large reads";
   if (scan.stage == Stage::kFetching) {

@@ -28,7 +28,7 @@ class Scans {
   void describe(Health& health) const;
 
  private:
-  enum class Stage : uint8_t { kAwaitsBarrier, kWaiting, kWantsPermit, kFetching };
+  enum class Stage : uint8_t { kAwaitsBarrier, kWaiting, kWantsPermit, kFetching, kResting };
 
   struct Scan {
     Token token = 0;
@@ -40,6 +40,7 @@ class Scans {
     SeqNum snapshot;
     SeqNum end;  // The position at which the range ends.
     Token stream = 0;
+    ShardId awaited = 0;        // While it rests.
     Time answer_by;             // A filter may leave too little to ever fill the page.
     size_t page_bytes = 0;      // How full to make the page.
     size_t reserved_bytes = 0;  // For the page,
@@ -61,6 +62,7 @@ class Scans {
     return streams_.meets_silence(scan.selection, scan.query.after);
   }
   void review(Scan& scan);
+  void end_rest(Scan& scan);
   void yield_permit(Scan& scan);
   void drop_stream(Scan& scan);
   void refuse_sleepers();
