@@ -2,7 +2,7 @@
 
 import json
 
-from metalog import workflow
+from metalog import request, workflow
 from workflow_stories import CONCURRENT, Stories, story
 
 
@@ -32,6 +32,20 @@ class ClosedSignals(Stories):
             self.call(id, "closing_till")
             self.assert_ends(id, result=0)
             self.assertFalse(workflow.close_signals(self.client, id))
+
+    @story()
+    def test_a_repeat_that_follows_a_checkpoint_tells_whether_they_are_closed(self, id):
+        workflow.start(self.client, id, [False, 3])
+        upto = self.client.tail()
+
+        def attempt():
+            return self.client.call(
+                request.api("POST", "/v1/workflows/close-signals", {"id": id, "upto": upto})
+            )
+
+        self.assertTrue(attempt()["closed"])
+        self.call(id, "closing_till", status=500, fails=["round 0"])
+        self.assertTrue(attempt()["closed"])
 
     @story()
     def test_a_closing_keeps_out_the_sdks_whose_checkpoints_would_release_it(self, id):

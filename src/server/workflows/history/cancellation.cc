@@ -17,12 +17,15 @@ using State = Standing::State;
 constexpr Bytes kEndingId = "workflow/ending";
 // An SDK that doesn't know this note would go on with the steps, so it must refuse the history.
 constexpr Bytes kStopStepsData = R"({"workflow_format":7})";
+// An earlier SDK's checkpoint would release this record, so that SDK must refuse the history.
+constexpr Bytes kClosedData = R"({"workflow_format":7,"from_outside":true})";
 
 client::Error started_later(uint64_t seq) {
   return {.code = ErrorCode::kConflict,
           .seq = seq,
           .message =
-              "the workflow's round began after `upto`, and it may be a later workflow, so nothing was done"};
+              "the workflow's round began after `upto`, and it may be a later workflow, so this attempt "
+              "did nothing. Call again if you mean this one"};
 }
 
 bool is_later(const Addressee& to, uint64_t seq) { return to.upto && seq > *to.upto; }
@@ -260,10 +263,18 @@ void close_signals(Log& log, const Addressee& to, const Callback<bool>& done) {
   read_standing(log, to.id, [&log, to, done](const Reply<Standing>& standing) {
     if (!standing) return done(standing.error());
     if (standing->state == State::kEnded) return done(false);
-    if (const auto refusal = refusal_for(to, *standing)) return done(*refusal);
-    // An earlier SDK's checkpoint would release this record, so that SDK must refuse the history.
-    append_once(log, to, kClosedId, R"({"workflow_format":7,"from_outside":true})", done,
-                [&log, to, done] { append_once(log, to, kClosedAgainId, "{}", done); });
+    const auto refusal = refusal_for(to, *standing);
+    if (!refusal) {
+      return append_once(log, to, kClosedId, kClosedData, done,
+                         [&log, to, done] { append_once(log, to, kClosedAgainId, "{}", done); });
+    }
+    if (refusal->code != ErrorCode::kConflict) return done(*refusal);
+    // An earlier attempt may have closed them, just before a checkpoint began this round.
+    log.read(client::Read::by_id(to.id, kClosedId), [refusal, done](const Reply<client::Page>& page) {
+      if (!page && page.error().code != ErrorCode::kTrimmed) return done(page.error());
+      const std::optional<client::Record> closing = page ? page->first() : std::nullopt;
+      closing && closing->data == kClosedData ? done(true) : done(*refusal);
+    });
   });
 }
 
