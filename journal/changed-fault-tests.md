@@ -862,7 +862,7 @@ Four runs of the recorder with restores and a continuous backup had no breach. T
 A fifth run took the earlier point first, to force the refusal. The recorder found the point in its text, and restored it. That run then reported breaches. The point lay in the history that the first restore had begun, which the judge takes for the original one, so they are probably false (reasoned). So the branch works, but no run has yet judged a point through it.
 
 ## The recorder's points
-A tester who wrote none of the product made these changes. Nobody else has checked them.
+A tester who wrote none of the product made these changes. A later section has a second reading.
 
 | the recorder | now |
 | --- | --- |
@@ -889,3 +889,20 @@ A model that wrote none of these changes read them, and ran nothing.
 
 ## Repeats that waited for each other
 With 2 s for each write, seed 7200161 had eight appends refused as `overloaded`. The scene repeated them one after another, at about 7 s each, under one deadline of 60 s, so the last four were never repeated at all. It now repeats them side by side, with the same deadline. That seed passes with only this change.
+
+## A second reading of the recorder's points, the slow disks and the late sleeps
+A model that wrote none of these changes read them. Its verdicts are reasoned, and it planted no bug.
+
+| change | verdict |
+| --- | --- |
+| The recorder's points (9d3982b5) | Stricter on the whole: it can't pass with nothing restored, it compares the point with what it asked for, and it excuses no refusal for erasures. It is looser in two ways. Its points may now lie anywhere in the last three quarters, so a run with `keep` no longer always restores one of the last 20 records. And after a fault's restore it leaves out the abandoned points, for which a refusal used to be judged. Its excuse `is_hidden` accepts any earlier point at all, so it would have passed the bug of the fast clock, had it asked by time with wrong clocks. |
+| The scene of slow disks (09bbbd39) | As strict in what it demands. The appends, the deadline and the accepted errors are the same, and an `overloaded` after the deadline still fails. It is easier on a slow system, which no longer has to serve eight repeats one after another within 60 s, but no promise says that. Neither version bounds how late an accepted repeat ends, beyond its own 60 s. |
+| The property test's oracle (48b65fb7) | Stricter for replays that a run has given up, which it used to drop and now compares. It is looser by one outcome for each round of a run's last replay. |
+
+The oracle's excuse is narrow where it matters: it takes only the last outcome, only a sleep's, only if that ran out after the cancel, and only if a signal, a child, a patch or a wait whose signal had preceded the cancel followed it. All before it is still compared, and the effects are still judged. But it is wider than the SDK's rule in three ways:
+
+- It doesn't ask that a step was unfinished when the sleep ran out. A run that wrongly ended such a sleep with no work beside it, and then stopped, would be excused.
+- It takes a wait for one that is in time if any signal of that event preceded the cancel, even one that an earlier wait has taken.
+- `begun` spans all replays of a run, so the follower may be another replay's.
+
+So it isn't as narrow as it could be. Each of these hides only a sleep's end that nothing else was seen after. The first is worth closing, by the claims in the history.
