@@ -121,7 +121,7 @@ class BucketSource final : public RestoreSource {
     if (point_.has_missed_erasures())
       return "The backup was interrupted after this point, and missed erasures meanwhile. Erase those tags "
              "again.\n";
-    return text("The backup lists the erasures up to ", format_time(point_.newest_ms()),
+    return text("The backup lists the erasures up to ", format_time(point_.listed_until_ms()),
                 ". Erase again any tag that was erased later.\n");
   }
 

@@ -719,6 +719,16 @@ TEST_F(ContinuousAfterARestore, ErasuresReachTheOldLifeOrRefuseIt) {
   EXPECT_TRUE(strands_erasures(in_first_life(with_eve)));
 }
 
+TEST_F(ContinuousAfterARestore, NewLifeVouchesForNoErasuresOfTheOld) {
+  const backup::PointChoice old = in_first_life(with_eve);
+  const uint64_t end_ms = find(old)->newest_ms();
+  add_copier(target).jump_wall_clock(1h);
+  ASSERT_TRUE(catch_up(target));
+  ASSERT_GT(find(old)->newest_ms(), end_ms);
+  EXPECT_EQ(find(old)->listed_until_ms(), end_ms);
+  EXPECT_EQ(find()->listed_until_ms(), find()->newest_ms());
+}
+
 TEST_F(ContinuousAfterARestore, OldLifeGoesAfterASweepsIntervalOnceAnErasureWaits) {
   continuous.sweep_interval = 2s;
   const Host& copier = add_copier(target);

@@ -327,6 +327,24 @@ TEST_F(LaterErasures, AreStrandedIfTheyFollowTheRestoreOfAnOlderBackup) {
   EXPECT_FALSE(are_stranded(*manifest(), cluster.sequencer(0))) << "a backup that has the erasure";
 }
 
+TEST_F(LaterErasures, AreStrandedThoughTheNewerBackupHasAnEarlierOneOfTheTag) {
+  const Folder older = folder().backup();
+  erase("ann");
+  note("ann");
+  back_up();
+  const backup::Manifest newer = *manifest();
+  folder().restore(older);
+  ASSERT_TRUE(restore(cluster));
+  const auto are_stranded = [&] {
+    cluster.run_for(3s);
+    return !read_old_folders(newer, {&cluster.sequencer(0)}).folders_with_stranded_erasures().empty();
+  };
+  note("bob");
+  EXPECT_FALSE(are_stranded());
+  erase("ann");
+  EXPECT_TRUE(are_stranded());
+}
+
 TEST(LaterErasuresOfAHeldTag, SpareRecordsThatWereCopiedAfterTheBackup) {
   Rig rig;
   Client& client = rig.cluster.engine(0);

@@ -447,5 +447,89 @@ TEST_F(RealHistory, SlowClockDatesNoPointBeforeAnEarlierOne) {
   EXPECT_LT(find({.time_ms = before})->outline().state.trims().before, SeqNum(2));
 }
 
+class WrongClocks : public RealHistory {
+ protected:
+  void jump_clocks(std::chrono::milliseconds by) {
+    for (Host* copier : copiers) copier->jump_wall_clock(by);
+  }
+  void back_up_orders(int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      append("orders", 5);
+      ASSERT_TRUE(catch_up());
+    }
+  }
+  Result<backup::Restorable> find_present() {
+    cluster.run_for(3s);
+    return find({.time_ms = now_ms()});
+  }
+};
+
+TEST_F(WrongClocks, FastOneHidesNoLaterPoint) {
+  jump_clocks(1h);
+  back_up_orders(1);
+  jump_clocks(-1h);
+  back_up_orders(1);
+  EXPECT_EQ(find_present()->name().tail, SeqNum(25));
+}
+
+TEST_F(WrongClocks, FastOneAfterARestoreLeadsToNoAbandonedHistory) {
+  restore_other({.upto = SeqNum(5)});
+  jump_clocks(1h);
+  ASSERT_TRUE(take_over(other));
+  ASSERT_TRUE(catch_up(other));
+  jump_clocks(-1h);
+  append_to(other, "real", 2);
+  ASSERT_TRUE(catch_up(other));
+  const Result<backup::Restorable> point = find({.time_ms = now_ms() + 60'000});
+  EXPECT_EQ(point->id().life, 2);
+  EXPECT_EQ(point->name().tail, SeqNum(7));
+}
+
+TEST_F(WrongClocks, DatesThatOnlyTheLogContradictsAreRefused) {
+  jump_clocks(1h);
+  back_up_orders(2);
+  const Result<backup::Restorable> point = find_present();
+  ASSERT_FALSE(point);
+  EXPECT_THAT(point.failure().message, testing::ContainsRegex("through record 20.*through record 15"));
+}
+
+TEST_F(WrongClocks, DatesOfAnIdleLogThatContradictEachOtherAreRefused) {
+  jump_clocks(1h);
+  trim(SeqNum(2));
+  jump_clocks(-1h);
+  trim(SeqNum(4));
+  ASSERT_TRUE(catch_up());
+  const Result<backup::Restorable> point = find_present();
+  ASSERT_FALSE(point);
+  EXPECT_THAT(point.failure().message, HasSubstr("For an earlier one, give --point"));
+}
+
+// The restored log's time goes on from that of its point, until it gets a record.
+TEST_F(WrongClocks, AreNotSuspectedInAnIdleLogThatWasRestoredMuchLater) {
+  restore_other({.upto = SeqNum(5)});
+  jump_clocks(1h);
+  ASSERT_TRUE(take_over(other));
+  ASSERT_TRUE(catch_up(other));
+  other.run_for(2min);
+  ASSERT_TRUE(other.engine(0).call(Trim{SeqNum(2)}, 5s).ok());
+  ASSERT_TRUE(catch_up(other));
+  const Result<backup::Restorable> point = find({.time_ms = now_ms() + 600'000});
+  ASSERT_TRUE(point) << point.failure().message;
+  EXPECT_EQ(point->name().tail, SeqNum(15));
+}
+
+TEST_F(WrongClocks, SlowOneMakesNoRestoredLifeBeginEarly) {
+  const uint64_t with_ten = find({.upto = SeqNum(10)})->time_ms();
+  cluster.run_for(2s);
+  back_up_orders(1);
+  restore_other({.upto = SeqNum(5)});
+  jump_clocks(-1h);
+  ASSERT_TRUE(take_over(other));
+  ASSERT_TRUE(catch_up(other));
+  const Result<backup::Restorable> point = find({.time_ms = with_ten});
+  ASSERT_FALSE(point);
+  EXPECT_THAT(point.failure().message, testing::ContainsRegex("through record 5.*through record 10"));
+}
+
 }  // namespace
 }  // namespace metalog::sim

@@ -114,14 +114,14 @@ void OldMetalogs::read_listed(const Incarnations& incarnations, MetaIndex index,
                               const std::vector<Erasure>& erasures) {
   reading_ = kBucketsList;
   const bool continues = continues_cut(incarnations, index);
-  const SeqNum shared = continues ? SeqNum() : shared_with(incarnations, false);
+  const Fork fork = continues ? Fork() : fork_of(incarnations, false);
   for (size_t at = 0; at < erasures.size(); ++at) {
-    if (!continues) note_stranded(erasures[at], shared);
+    if (!continues) note_stranded(erasures[at], fork);
     if (continues && first + at > manifest_.state.erasures().count()) take_erasure(erasures[at]);
   }
 }
 
-SeqNum OldMetalogs::shared_with(const Incarnations& incarnations, bool only_by_restore) const {
+OldMetalogs::Fork OldMetalogs::fork_of(const Incarnations& incarnations, bool only_by_restore) const {
   const Incarnations& own = manifest_.state.incarnations();
   const auto last_shared = std::find_if(incarnations.kept.rbegin(), incarnations.kept.rend(),
                                         [&](const auto& one) { return own.knows(one.id); });
@@ -129,20 +129,22 @@ SeqNum OldMetalogs::shared_with(const Incarnations& incarnations, bool only_by_r
   const auto parted = last_shared.base();
   if (parted == incarnations.kept.end() || (only_by_restore && !is_of_restore(parted->id))) return {};
   const auto own_next = std::next(own.find(last_shared->id));
-  return std::min(parted->tail_before,
-                  own_next == own.kept.end() ? manifest_.state.tail() : own_next->tail_before);
+  const SeqNum own_end = own_next == own.kept.end() ? manifest_.state.tail() : own_next->tail_before;
+  return {std::min(parted->tail_before, own_end), parted->tail_before};
 }
 
 void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures& listed,
                                 const wire::Carried& carried) {
-  const SeqNum shared = shared_with(incarnations, true);
+  const Fork fork = fork_of(incarnations, true);
   for (uint64_t number = listed.compacted() + 1; number <= listed.count(); ++number)
-    note_stranded(listed.at(number), shared);
-  for (const Erasure& erasure : carried.erasures) note_stranded(erasure, shared);
+    note_stranded(listed.at(number), fork);
+  for (const Erasure& erasure : carried.erasures) note_stranded(erasure, fork);
 }
 
-void OldMetalogs::note_stranded(const Erasure& erasure, SeqNum shared) {
-  const SeqNum upto = std::min(erasure.upto, shared);
+// One that was ordered after the fork came later than all of the backup's records, whatever their numbers.
+void OldMetalogs::note_stranded(const Erasure& erasure, const Fork& fork) {
+  const SeqNum upto =
+      erasure.upto > fork.left_at ? manifest_.state.tail() : std::min(erasure.upto, fork.shared);
   if (upto != SeqNum() && !manifest_.state.erasures().covers(erasure.tag, upto))
     stranded_.push_back({reading_, erasure.tag, upto});
 }

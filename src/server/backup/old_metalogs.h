@@ -68,7 +68,12 @@ class OldMetalogs {
   struct Stranded {
     std::string folder;
     TagKey tag;
-    SeqNum upto;  // No further than the two histories have the same records.
+    SeqNum upto;  // In the backup's history.
+  };
+
+  struct Fork {
+    SeqNum shared;                   // The records up to this one are in both histories.
+    SeqNum left_at = SeqNum::max();  // The other history's tail when it left the backup's.
   };
 
   void read_sequencer(Env& env, bool is_newest);
@@ -76,10 +81,9 @@ class OldMetalogs {
   bool continues_cut(const Incarnations& incarnations, MetaIndex index) const;
   void take_erasures(const Erasures& listed, const wire::Carried& carried);
   void note_stranded(const Incarnations& incarnations, const Erasures& listed, const wire::Carried& carried);
-  // The records up to this one are in both histories. Zero if that one didn't leave the backup's by its own
-  // act.
-  SeqNum shared_with(const Incarnations& incarnations, bool only_by_restore) const;
-  void note_stranded(const Erasure& erasure, SeqNum shared);
+  // One that strands nothing, if that history didn't leave the backup's by its own act.
+  Fork fork_of(const Incarnations& incarnations, bool only_by_restore) const;
+  void note_stranded(const Erasure& erasure, const Fork& fork);
   void take_erasure(const Erasure& found);
   bool has_gap(const Erasures& listed) const { return listed.outdates(manifest_.state.erasures().count()); }
   bool is_lost(const wire::SeenEntry& seen) const;

@@ -41,7 +41,10 @@ Status Restorable::read_later_history(const Life& life, std::span<const PointNam
     Result<State> state = read_point(*bucket_, life, point);
     if (!state && !is_missing_or_damaged(state.failure())) return state.failure();
     if (!state) continue;
-    newest_ms_ = std::max({newest_ms_, point.time_ms, state->time_ms()});
+    const uint64_t time_ms = std::max(point.time_ms, state->time_ms());
+    newest_ms_ = std::max(newest_ms_, time_ms);
+    const bool goes_on = life.restore == point_.life.restore && continues(*state, point_.state.newest());
+    if (life.number == point_.life.number || goes_on) listed_until_ms_ = time_ms;
     newest_states_.push_back(std::move(*state));
     break;
   }

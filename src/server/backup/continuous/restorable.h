@@ -26,6 +26,8 @@ class Restorable {
   // The time of the bucket's oldest point, which may not be whole, and of its newest.
   uint64_t oldest_ms() const { return oldest_ms_; }
   uint64_t newest_ms() const { return newest_ms_; }
+  // Later erasures may have missed the bucket. A life after a restore can't vouch for the one before it.
+  uint64_t listed_until_ms() const { return listed_until_ms_; }
   // The bucket once listed erasures that it has lost. A restore could bring their data back.
   bool has_lost_erasures() const { return has_lost_erasures_; }
   // The backup was interrupted after this point, for so long that it never learned of some.
@@ -52,6 +54,7 @@ class Restorable {
   bool downloads_ = true;
   uint64_t oldest_ms_ = 0;
   uint64_t newest_ms_ = 0;
+  uint64_t listed_until_ms_ = 0;
   std::vector<ErasurePage> pages_;
   std::vector<State> newest_states_;  // One of each life.
   bool has_lost_erasures_ = false;

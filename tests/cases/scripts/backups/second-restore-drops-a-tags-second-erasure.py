@@ -1,0 +1,71 @@
+"""A customer is erased, comes back, and is erased again while the backup's share is away. The operator
+restores an early point on the same hosts, which keeps both erasures, and deletes `replaced-N`, as the command
+advises. That point was too early, so a later one is restored. Right: the second address stays erased, or the
+command refuses, or it says that it lacks the erasures from that time (docs/backups.md). --control: the
+customer has no first erasure.
+"""
+
+import datetime
+import glob
+import os
+import re
+import shutil
+import time
+
+from kit.case import CONTROL, given, scratch, until, verdict
+from kit.standby import await_backup, backed_up_site, client_of, newest_backed_up
+
+ADDRESS = b"2 Secret Street"
+root = scratch()
+place = root + "/backup"
+site = backed_up_site(root + "/site", place)
+
+
+def backed_up(seq):
+    await_backup(place, seq)
+    return re.search(r"This is point ([\d.]+),", site.must("restore", place, "--check"))[1]
+
+
+def addresses():
+    with client_of(site, timeout=60) as log:
+        return [bytes(it.data) for it in log.records("depot") if it.tag == "customer/42"]
+
+
+with client_of(site, timeout=60) as log:
+    early = backed_up(log.append("customer/42", "1 Old Street").seq)
+    if not CONTROL:
+        log.erase("customer/42", wait=True)
+    later = backed_up(log.append("customer/42", ADDRESS, also=["depot"]).seq)
+    os.rename(place, place + ".away")
+    time.sleep(2)
+    log.erase("customer/42")
+    erased_at = time.time()
+given(ADDRESS not in addresses(), "the erasure left the address")
+site.must("down")
+given(not os.path.exists(place), "the backup has made its folder anew")
+os.rename(place + ".away", place)
+
+site.must("restore", place, "--point", early)
+site.must("up")
+for folder in glob.glob(site.dir + "/**/replaced-*", recursive=True):
+    shutil.rmtree(folder)
+with client_of(site, timeout=60) as log:
+    last = [log.append("tests", "").seq for _ in range(5)][-1]
+given(until(lambda: newest_backed_up(place) == last, 60, 0.3), "the restored cluster isn't backed up")
+site.must("down")
+
+status, said = site.run("restore", place, "--point", later)
+if status != 0:
+    verdict("could bring erased data back" in said, "it refuses: " + said)
+listed = re.search(r"lists the erasures up to (\S+Z)\.", said)
+if (
+    not listed
+    or "missed erasures" in said
+    or datetime.datetime.fromisoformat(listed[1]).timestamp() < erased_at
+):
+    verdict(True, "it warns: " + said)
+site.must("up")
+found, when = addresses(), time.strftime("%H:%M:%S", time.gmtime(erased_at))
+verdict(
+    ADDRESS not in found, f"the depot has {found}, which was erased at {when}. The restore said: {listed[0]}"
+)
