@@ -63,6 +63,8 @@ A head grew from one record to seven. The eighth then had those seven written on
 
 A read of a head in a lasting file begins 3.5 kB early, so it brings the chunk along, and in memory the page is as it was before. If a stripe ends between the two, that chunk takes its own read.
 
+A cold resume of 18 to 22 records took 3.0 to 3.1 reads, 2.9 to 3.1 three seconds after a restart of all nodes, and 2.9 to 3.2 three seconds after a failover. Lazy pages took 3.1 to 3.8, 3.0 to 3.2, and 2.9 to 3.0. Those are the servers' counts, in three runs and two on a busy machine, with 400 resumes each and no other load.
+
 It would be simpler to list the old head itself as a chunk. But 0.6.0 can't read that, so nearly every page would be lost to the hosts that an upgrade hasn't reached, or it would need a cluster version. Chunks and heads without records are 0.6.0's own format.
 A cluster went from this build to 0.6.0 and back under the main job, with 30% of cold resumes. Pages answered about 40,000 fetches in each, three in all were lost, and no answer was wrong (measured once).
 
