@@ -51,3 +51,16 @@ It changes only when a primary is replaced, so trims, holds, erasures, restores,
 **Cost:** one that is full and deaf to cuts keeps its shards for up to 2 s, where it had 450 ms or more.
 
 The message's layout is the same, and a full loop's figure too. A loop with room now gives a larger one. So during an upgrade, a leader of 0.6.0 calls a full loop weak more often, and a new leader sees no room at old loops.
+
+## A node that returns
+The pace of primaries' return was also meant for a zone whose return took the rate to a tenth. The three nodes above were offered 45,000 steps a second, which was about their peak, and one was killed for 6 s (single runs on a busy machine).
+
+| thousands of steps a second | while it was down | afterwards |
+| --- | --- | --- |
+| it came back with its disk | 21 to 41 | 26 to 34 for the five seconds in which it caught up and got its primaries, and then 23 to 47 |
+| with an empty disk, before this change | 23 to 41 | 19 to 43, for over 20 s |
+| with an empty disk | 15 to 38 | 10 to 39, for over 20 s |
+
+So this scene doesn't show the fall to a tenth, and can't show that it is gone. **The refill's cost is still there.** The two that stayed were full throughout, and gave 10 to 30 MB/s while the third idled.
+It got no primary for 20 s, since all of its shards are copied in step, and so none is whole before the end. After about nine seconds its peers also began to mirror all their pages to each other, at up to 70 MB/s, which no share limits.
+Finishing a few shards first would relieve the peers early, at the price of reading shared blocks again. That wasn't tried.
