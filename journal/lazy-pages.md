@@ -66,6 +66,8 @@ Measured on a quiet machine of 32 cores, by turns with 0.6.0, on three new seeds
 By the medians, that is **2.0 times on one machine, 2.7 times on young, and 1.5 times on young at equal memory.** The disk happened to be quicker in two of 0.6.0's runs. At one pace of the disk, the bytes give 2.2 to 2.8 times (computed).
 On one machine the memory was full only late in the run, so a longer one may write somewhat more. Grown, once each on a busy machine, went from 4.7 to 3.7 kB and from 0.87 to 0.73 reads, with no gain in CPU.
 
+In the deep job with 30,000 shipments, a resume took 3.0 reads, 3.2 after a restart and 3.1 after a failover (counted once, on a busy machine). The deep rate wasn't timed.
+
 ### Postings that left memory before their records
 Those runs still read the index 0.01 and 0.04 times for a step. While the log borrowed memory, the index kept a posting for each 400 bytes, and at most four more tables. But a record takes 318 bytes and has 1.2 postings, so a birth came after its oldest postings had gone. It now keeps one for each 256 bytes, and up to seven tables, which costs up to 190 MB more for a loop.
 In the million appends after the first seven, the index's reads fell from 0.032 to none (counted on a busy machine, once each). Its effect on the rate wasn't timed.
