@@ -42,7 +42,27 @@ These counts are measured on a busy machine, once each, for a step in wakes afte
 | 1,000 shipments, `storage.live=32MiB` | 0 + 1.61 | 0.03 + 3.12 | 0.08 + 0.06 |
 | `storage.live=4MiB`, with 2,000 shipments, and 1,000 in the last column | 0 + 19.05 | 0.63 + 5.30 | 0.27 + 0.22 |
 
+The next figures are measured on a quiet machine of 32 cores, by turns, with the new seeds 41 to 43. The last column is the whole of main at that time, with the same memory. No call failed, and no answer was wrong.
+
+```sh
+bench/deep/uneven.py --live 1000 --seconds 3 --rates 4000 8000 16000 32000 --up='--cores 6 --set storage.live=32MiB'
+```
+
+| | 0.5.0 | 0.6.0 | with gaps |
+| --- | --- | --- | --- |
+| calm reads' p99 in ms, at 4,000 steps a second | 1.3; 1.1; 1.4 | 2.2; 2.2; 1.7 | 1.2; 1.2; 1.1 |
+| at 8,000 | 1.5; 1.4; 1.6 | 2.5; 2.6; 2.2 | 1.5; 1.4; 1.4 |
+| at 16,000 | 2.0; 2.0; 3.1 | 3.0; 3.6; 3.3 | 1.9; 1.9; 2.5 |
+| at 32,000 | 2.9; 2.3; 6.6 | 4.5; 5.5; 4.9 | 2.5; 4.3; 2.7 |
+| reads of the log for a calm step | 0.01 to 0.75 | 2.0 to 4.0 | 0 to 0.32 |
+| the first wakes, in thousands of steps a second | 27; 30; 26 | 26; 26; 24 | 33; 34; 33 |
+| the ageing | 133; 139; 131 | 150; 148; 134 | 123; 120; 111 |
+
+**The regression is gone, but the aim of 0.5.0's p99 at twice its rate is missed here,** by 0.1 to 0.7 ms in the medians. At the same rate the two are level.
+In this mix 0.5.0 has the busy shipments in memory, and neither build waits for the disk, so the p99 only follows the loops' load. The mix shows 0.6.0's needless reads, but didn't fill that machine's disk, so it doesn't show the 500 ms. The independent load hasn't been run again.
+
 ## What it costs
+- The ageing, which only appends, is a fifth slower than on 0.6.0. It writes 1.2 kB of pages for a step where that wrote 0.2, since 0.6.0 soon dropped the unread pages. In return the first wakes read the log 0.02 times a step, and not 2.3.
 - The first cold replay of a long tag writes it to pages, even if its records lie close together and nobody replays it again. A reader that begins midway starts no page until its last fetch.
 - A history of over 1,024 chunks, or about 100 MB, still reads its oldest part from the log.
 - A record of over 64 KiB takes a lookup in the index and a read of the log at each cold replay.
@@ -58,4 +78,5 @@ These counts are measured on a busy machine, once each, for a step in wakes afte
 
 ## Tests
 The four stories of `LongTagPages` read 3.2 MB for a second replay without gaps, and under 1.5 with them. `PagesUnderAnyCalls` now has longer tags, more large records and a limit on room.
+It caught each of four planted bugs: no gap for what a page skips, none below a mended range, a chunk that isn't checked for erasures, and a marker from a part of the records.
 On real processes, two held tags of 15,000 and 3,750 records, some of 1 MiB, were read in random ranges both ways, and compared with what was written. That went from 0.6.0 to this release, back and forth again, and through an erasure and a trim, with no difference (once).
