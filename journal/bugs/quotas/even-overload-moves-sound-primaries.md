@@ -8,6 +8,8 @@
 
 **Fix.** Loops tell their capacity, and a full one loses a primary at a time to a clearly stronger one. [weak-machines](../../weak-machines.md) has the rule, and what was tried.
 
+**It is only partly fixed.** The case now also counts the moves of the new rule, and saw 1, 2 and 2 in three runs. In the one whose log was read, a loop was "full, and weaker than a follower that has room". The three loops share a core there, and probably the others count time as spare that the full one is using.
+
 **Cost.** A machine that is only twice as weak sheds its load over a few seconds.
 
 **Test.** `UnevenStorage.AWeakLoopsPrimariesDoNotKeepComingBack` fails with the old rule. Its neighbour, of nearly equal loops, passes with both, so only the case shows that half. The unit test of the old verdict went with that verdict.
