@@ -85,7 +85,7 @@ Appends::Appends(const Context& context, Reads& reads, Meters& meters, bool netw
 
 void Appends::begin_metering(Append& append, Meter& meter) {
   const uint64_t bytes = stored_bytes_of(append.records.view());
-  append.room = meter.room_for(append.first(), bytes);
+  append.room = meter.room_for(append.first(), bytes, meters_.doubts().bytes_of(append.caller.tenant));
   append.is_metered = !is_command(append.hold) && append.room != wire::QuotaRoom::kNone;
   if (append.is_metered) meter.pending_bytes += bytes;
 }

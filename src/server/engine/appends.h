@@ -150,7 +150,7 @@ class Appends {
     if (append.further_tags == 0) return plain_credits_;
     return append.further_tags <= kMaxAlsoTags ? linked_credits_ : batch_credits_;
   }
-  [[gnu::noinline]] static void begin_metering(Append& append, Meter& meter);
+  [[gnu::noinline]] void begin_metering(Append& append, Meter& meter);
   [[gnu::noinline]] static void end_metering(Append& append, bool is_stored);
   [[gnu::noinline]] void leave_in_doubt(Append& append);
   [[gnu::noinline]] void refuse_for_quota(Append& append);

@@ -2,9 +2,16 @@
 
 namespace metalog::engine {
 
+uint64_t Doubts::bytes_of(TenantId tenant) const {
+  const auto found = bytes_.find(tenant);
+  return found == bytes_.end() ? 0 : found->second;
+}
+
 void Doubts::add(const Attempt& attempt) {
   if (digests_.size() >= kMostKept) return charge_(attempt.tenant, attempt.size_bytes);
-  Doubt& doubt = doubts_.try_emplace(attempt.digest, Doubt{attempt}).first->second;
+  const auto [found, is_new] = doubts_.try_emplace(attempt.digest, Doubt{attempt});
+  if (is_new) bytes_[attempt.tenant] += attempt.size_bytes;
+  Doubt& doubt = found->second;
   const Offset ordered_before = std::min(doubt.newest.ordered_before, attempt.ordered_before);
   doubt.newest = attempt;
   doubt.newest.ordered_before = ordered_before;
@@ -33,9 +40,10 @@ std::optional<bool> Doubts::judge(Doubt& doubt, const ShardState& shard, Time no
   const Offset first = attempt.ordered_before;
   const bool has_grown =
       shard.ordered.length > first && (first < shard.known_from() || shard.epoch_at(first) <= attempt.epoch);
-  if (!has_grown && shard.epoch > attempt.epoch) return false;
-  if (has_grown || doubt.is_answered()) doubt.ends_at = std::min(doubt.ends_at, now + kPatience);
-  return now < doubt.ends_at ? std::nullopt : std::optional(!doubt.is_answered());
+  // A primary that stays in office takes the appends of its earlier epochs too.
+  if (has_grown || doubt.is_answered() || shard.epoch > attempt.epoch)
+    doubt.ends_at = std::min(doubt.ends_at, now + kPatience);
+  return now < doubt.ends_at ? std::nullopt : std::optional(has_grown && !doubt.is_answered());
 }
 
 void Doubts::review(const State& state, Time now) {
@@ -45,6 +53,7 @@ void Doubts::review(const State& state, Time now) {
     const std::optional<bool> is_stored = judge(doubt, state.shard(doubt.newest.shard), now);
     if (!is_stored) continue;
     if (*is_stored) charge_(doubt.newest.tenant, doubt.newest.size_bytes);
+    if ((bytes_[doubt.newest.tenant] -= doubt.newest.size_bytes) == 0) bytes_.erase(doubt.newest.tenant);
     for (const Token token : doubt.tokens) digests_.erase(token);
     doubts_.erase(own);
   }
@@ -55,6 +64,7 @@ void Doubts::charge_all_that_may_be_stored() {
     if (doubt.place || !doubt.is_answered()) charge_(doubt.newest.tenant, doubt.newest.size_bytes);
   }
   digests_.clear();
+  bytes_.clear();
 }
 
 }  // namespace metalog::engine

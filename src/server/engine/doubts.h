@@ -15,7 +15,7 @@ namespace metalog::engine {
 class Doubts {
  public:
   static constexpr size_t kMostKept = 16'384;
-  // For a primary's answer, once its shard has ordered something.
+  // For a primary's answer, once its shard has ordered something or begun another epoch.
   static constexpr Duration kPatience = 5s;
 
   struct Attempt {
@@ -33,6 +33,8 @@ class Doubts {
   explicit Doubts(Charge charge) : charge_(std::move(charge)) {}
 
   bool empty() const { return doubts_.empty(); }
+  // They take room in its quota meanwhile, as appends in flight do.
+  uint64_t bytes_of(TenantId tenant) const;
   // If it has no room for one, that is charged at once.
   void add(const Attempt& attempt);
   // A primary's, for any token.
@@ -59,6 +61,7 @@ class Doubts {
   const Charge charge_;
   std::map<uint64_t, Doubt> doubts_;  // By digest.
   std::map<Token, uint64_t> digests_;
+  std::map<TenantId, uint64_t> bytes_;  // None is zero.
 };
 
 }  // namespace metalog::engine

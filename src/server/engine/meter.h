@@ -53,7 +53,7 @@ class Meter {
   }
   uint64_t unfiled_bytes() const { return reported_bytes + unreported.appended_bytes; }
   // For an append of so many bytes, which begins with this record.
-  wire::QuotaRoom room_for(const RecordView& first, uint64_t size_bytes) const;
+  wire::QuotaRoom room_for(const RecordView& first, uint64_t size_bytes, uint64_t doubtful_bytes = 0) const;
 
   uint64_t known_bytes = 0;     // To the leader.
   Time told_at = Time::min();   // When the leader last said so itself, ahead of the metalog.

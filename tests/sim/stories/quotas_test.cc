@@ -272,6 +272,35 @@ TEST_P(QuotasInAnOutage, CountOnlyWhatIsStoredAfterACrash) {
   expect_what_is_stored_to_count();
 }
 
+TEST_F(TenantQuotas, AppendsThatNobodyWaitsForTakeRoomWhileTheyAreInDoubt) {
+  limit_bytes();
+  const size_t filter = cluster.hold({.types = {wire::ShardAppend::kType}});
+  for (int id = 0; id < 300; ++id) EXPECT_FALSE(acme[0].call(record("acme/plain"), 5ms).ok());
+  network().remove_filter(filter);
+  network().release_held();
+  EXPECT_EQ(usage().stored_bytes, kLimit);
+  EXPECT_EQ(engine(0).read("acme/plain").records.size() * kRecordBytes, kLimit);
+}
+
+// Its one replica is the primary of every epoch.
+struct QuotasOnOneReplica : TenantQuotas {
+  QuotasOnOneReplica() : TenantQuotas({.f = 0, .storage_nodes = 1, .shards = 1, .engines = 3}) {}
+};
+
+TEST_F(QuotasOnOneReplica, CountAbandonedAppendsThatALaterEpochTakes) {
+  limit_bytes();
+  const size_t filter = cluster.hold({.types = {wire::ShardAppend::kType}});
+  for (int id = 0; id < 5; ++id) EXPECT_FALSE(acme[0].call(record("acme/plain"), 5ms).ok());
+  const Epoch epoch = shard(0).epoch;
+  cluster.storage(0).restart();
+  cluster.run_for(2s);
+  ASSERT_GT(shard(0).epoch, epoch);
+  network().remove_filter(filter);
+  network().release_held();
+  EXPECT_EQ(usage().stored_bytes, 5 * kRecordBytes);
+  EXPECT_EQ(engine(0).read("acme/plain").records.size(), 5);
+}
+
 TEST_F(TenantQuotas, AppendsThatNobodyWaitsForCountWhetherOrNotTheirAnswersCome) {
   limit_bytes();
   for (const bool drops : {false, true}) {
