@@ -906,3 +906,14 @@ The oracle's excuse is narrow where it matters: it takes only the last outcome, 
 - `begun` spans all replays of a run, so the follower may be another replay's.
 
 So it isn't as narrow as it could be. Each of these hides only a sleep's end that nothing else was seen after. The first is worth closing, by the claims in the history.
+
+## With take-overs, lists of restarts and safe stops
+A model that wrote none of these changes read them. It ran the three cases of false lists, and they passed.
+
+| test | verdict |
+| --- | --- |
+| `Owners.PlaceCanGoBackToTheRowThatItHasLeft`, and the take-over in `test_standby.py` (11104567) | As strict under the new rule. They demanded that the replaced site serves on, and now that it refuses, and the story demands that of the other site too. Neither checks any longer that records which a site took while it lacked the place reach the backup afterwards, which can still happen if it couldn't read the bucket. |
+| `false-list-names-anothers-trimmed-tag` (51e7f6e3) | As strict for what a tenant can do today, and it now demands that the erasure says nothing. But its list is refused, so it no longer tries an erasure beside such a list from release 0.6.0. The fix doesn't change that erasure. |
+| `false-copy-keeps-anothers-tag-from-erasure`, `false-restart-list-has-anothers-workflow-erased` (51e7f6e3) | As strict. The root token writes the same unsealed records, and the verdicts are unchanged. |
+| `safe-to-stop-beside-a-failing-witness` (04fac1ea) | Stricter. The fault is wider, and a status that calls the node unsafe must also fail its check and name the witness. |
+| `damaged-old-object-goes-unnoticed` (8a6bb3db) | The script is unchanged, with its 12 s. What its first lines call right is weaker: with the defaults, that was half an hour, and is now three quarters of `keep`. The fix meets only the new wording. |
