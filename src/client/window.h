@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "common/base/check.h"
@@ -26,14 +27,15 @@ class Window {
     --taken_;
   }
 
-  // An engine has said that the session's requests wait for so long.
+  // An engine has said that the session's requests wait for so long. Those that were sent before the last cut
+  // don't show whether that was enough.
   void on_crowded(Duration queued, Time now) {
     crowded_until_ = now + queued;
-    if (std::exchange(quiet_rounds_, -1) < 0) return;
+    if (std::exchange(quiet_rounds_, -1) < 0 || now - queued < cut_at_) return;
     const size_t used = std::min(size_, std::max(peak_, earlier_peak_));
     size_ = std::max(queued > kLongQueue ? used / 2 : used * 7 / 8, kLeastSize);
     crowded_size_ = size_;
-    round_began_ = now;
+    round_began_ = cut_at_ = now;
   }
   Time crowded_until() const { return crowded_until_; }
 
@@ -63,12 +65,15 @@ class Window {
   static constexpr Duration kRecoveryTime = 8s;
 
   bool is_cautious() const { return quiet_rounds_ < kCautiousRounds; }
+  // Cuts take the same part of every window. So small ones must grow by a larger part, or those that chance
+  // has made small would stay so.
+  size_t cautious_step() const { return size_ / 16 + static_cast<size_t>(2 * std::sqrt(size_)); }
   void end_round(Time now) {
     earlier_peak_ = std::exchange(peak_, taken_);
     round_began_ = now;
     quiet_rounds_ = std::min(quiet_rounds_ + 1, kCautiousRounds);
     if (quiet_rounds_ == 0) return;
-    size_ += is_cautious() ? size_ / 8 : size_;
+    size_ += is_cautious() ? cautious_step() : size_;
     size_ = std::min(size_, std::max(kUsualSize, 2 * earlier_peak_));
   }
 
@@ -79,6 +84,7 @@ class Window {
   size_t earlier_peak_ = 0;             // and in the one before.
   int quiet_rounds_ = kCautiousRounds;  // Negative in a round in which it has shrunk.
   Time round_began_;
+  Time cut_at_;
   Time crowded_until_;
 };
 

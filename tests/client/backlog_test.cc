@@ -151,6 +151,36 @@ TEST(Window, QuickAnswersDoNotUndoACutBeforeTheEngineCouldTellAgain) {
   EXPECT_GT(window.size(), 30'000);
 }
 
+TEST(Window, AQueueThatDrainsAfterACutCausesNoFurtherCuts) {
+  Window window;
+  for (int i = 0; i < 1000; ++i) window.enter();
+  const Time sent_at = Time(1h);
+  for (Time now = sent_at + 300ms; now < sent_at + 1s; now += 10ms) {
+    window.on_crowded(now - sent_at, now);
+    window.on_answer(now - 5ms, now);
+  }
+  EXPECT_EQ(window.size(), 500);
+}
+
+// They share a line that serves 100 calls in each millisecond, and that tells both or neither.
+TEST(Window, OneThatHasBecomeSmallCatchesUpWithItsRivals) {
+  std::array<Window, 2> windows;
+  Time now = Time(1h);
+  windows[0].on_crowded(30ms, now);
+  for (Window& window : windows) {
+    for (int i = 0; i < 10'000; ++i) window.enter();
+  }
+  EXPECT_EQ(windows[0].size(), 8);
+  for (const Time end = now + 10s; now < end; now += 10ms) {
+    const Duration queued = 10us * static_cast<int64_t>(windows[0].size() + windows[1].size());
+    for (Window& window : windows) {
+      if (queued > 20ms) window.on_crowded(queued, now);
+      window.on_answer(now - queued, now);
+    }
+  }
+  EXPECT_LT(windows[1].size(), 2 * windows[0].size());
+}
+
 TEST(RetryBudget, AllowsFewRepeatsWithoutAnswersAndMoreAsRepeatsSucceed) {
   RetryBudget budget;
   const auto take_all = [&](Duration at) {

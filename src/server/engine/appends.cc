@@ -41,8 +41,8 @@ Appends::Appends(const Context& context, Reads& reads, Meters& meters, bool netw
       slots_(Pool::kAppends, static_cast<uint32_t>(context.env.random.next())),
       barrier_queue_(context.feed),
       plain_credits_(context.env, context.clients),
-      linked_credits_(context.env, context.clients),
-      batch_credits_(context.env, context.clients) {}
+      linked_credits_(context.env, context.clients, kWaysWithLinks),
+      batch_credits_(context.env, context.clients, kWaysWithLinks) {}
 
 [[gnu::flatten]] void Appends::start(Address client, const wire::DatedAppend& request, Form form) {
   CHECK(request.since != SeqNum());

@@ -69,7 +69,9 @@ class Credits {
     bool may_be_refused = false;
   };
 
-  Credits(const Env& env, Clients& clients) : env_(env), clients_(clients) {}
+  // Its requests go so many `ways` one after another, and meet a queue on each. With the patience of one way,
+  // they would give way to plain requests until they had no credit left.
+  Credits(const Env& env, Clients& clients, int ways = 1) : env_(env), clients_(clients), ways_(ways) {}
 
   // If it says no, the loan is waiting, and `grant` names the request later. Or else the request is refused.
   [[nodiscard]] bool borrow(ShardId shard, Loan& loan, size_t cost, const Borrower& borrower) {
@@ -157,7 +159,8 @@ class Credits {
     const Duration took = env_.now - loan.since;
     const bool sent_least = credit.limit == kLeastCredit && loan.since >= credit.round_began;
     credit.distance = sent_least ? took : std::min(credit.distance, took);
-    return took > 2 * credit.distance + env_.tuning.tolerable_delay && env_.shares->is_heavy(credit.tenant);
+    return took > 2 * credit.distance + ways_ * env_.tuning.tolerable_delay &&
+           env_.shares->is_heavy(credit.tenant);
   }
   // Zero if no request waits that there is credit for.
   Token lend_to_next(const LoanOf& loan_of);
@@ -167,6 +170,7 @@ class Credits {
 
   const Env& env_;
   Clients& clients_;
+  const int ways_;
   boost::unordered_flat_map<std::pair<TenantId, ShardId>, std::unique_ptr<Credit>> credits_;
   size_t prune_at_ = kKeptCredits;
   std::vector<Credit*> latest_;  // By shard, the one that was used last.

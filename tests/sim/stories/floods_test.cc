@@ -168,6 +168,29 @@ TEST_F(Floods, AClientThatDoesNotSlowDownIsRefusedBeforeItsRequestsRunOutOfTime)
   EXPECT_GE(served, 4000 * 8 / 10);
 }
 
+class BusyDisks : public Story {
+ protected:
+  BusyDisks() : Story(large_cluster(1, 0)) {}
+};
+
+// Other work keeps a queue at the disks, which now and then is empty. An append with links meets it twice.
+TEST_F(BusyDisks, AppendsWithLinksKeepTheirCredit) {
+  Load load(cluster);
+  load.shape = [&](size_t step) {
+    Append append = append_of(cluster.tag_on(0, text(step, '/')), "only");
+    append.records[0].also = {cluster.tag_on(1, text("depot", step, '/'))};
+    return append;
+  };
+  for (int second = 0; second < 10; ++second) {
+    for (const auto& [latency, duration] : {std::pair(1ms, 200ms), std::pair(35ms, 800ms)}) {
+      for (Host* host : cluster.hosts(Role::kStorage))
+        host->disk().options.min_latency = host->disk().options.max_latency = latency;
+      load.run_for(duration, 1);
+    }
+  }
+  EXPECT_LT(load.finish() / 1ms, 2000);
+}
+
 TEST_F(Floods, AQuietTenantWithAnEngineOfItsOwnKeepsItsCredit) {
   connect(loud, kLoud, {1, 2});
   connect(quiet, kQuiet, {0});
