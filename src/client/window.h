@@ -11,6 +11,7 @@
 
 namespace metalog::client {
 
+inline const int kOld = (getenv("OLD") ? atoi(getenv("OLD")) : 0);
 class Window {
  public:
   size_t size() const { return size_; }
@@ -31,7 +32,7 @@ class Window {
   // don't show whether that was enough.
   void on_crowded(Duration queued, Time now) {
     crowded_until_ = now + queued;
-    if (std::exchange(quiet_rounds_, -1) < 0 || now - queued < cut_at_) return;
+    if (std::exchange(quiet_rounds_, -1) < 0 || (!(kOld & 1) && now - queued < cut_at_)) return;
     const size_t used = std::min(size_, std::max(peak_, earlier_peak_));
     size_ = std::max(queued > kLongQueue ? used / 2 : used * 7 / 8, kLeastSize);
     crowded_size_ = size_;
@@ -73,7 +74,7 @@ class Window {
     round_began_ = now;
     quiet_rounds_ = std::min(quiet_rounds_ + 1, kCautiousRounds);
     if (quiet_rounds_ == 0) return;
-    size_ += is_cautious() ? cautious_step() : size_;
+    size_ += is_cautious() ? (kOld & 2 ? size_ / 8 : cautious_step()) : size_;
     size_ = std::min(size_, std::max(kUsualSize, 2 * earlier_peak_));
   }
 
