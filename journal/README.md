@@ -124,6 +124,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [hints-at-scale](hints-at-scale.md): Sending hints of new records only where they help.
 - [engine-hedging](engine-hedging.md): When an engine asks a second replica.
 - [engine-overload](engine-overload.md): Holding requests back under overload.
+- [who-starves-in-an-overload](who-starves-in-an-overload.md): Why equal clients got unequal windows, and why the line at the disk stays narrow.
 - [flooding-clients](flooding-clients.md): Keeping one client's flood from slowing the others.
 - [a-floods-backlog](a-floods-backlog.md): Letting new calls pass what a flood has left.
 - [admission](admission.md): Ending an overload with its cause, fair shares for tenants, and storms of reconnections.

@@ -11,7 +11,6 @@
 
 namespace metalog::client {
 
-inline const int kOld = (getenv("OLD") ? atoi(getenv("OLD")) : 0);
 class Window {
  public:
   size_t size() const { return size_; }
@@ -28,15 +27,14 @@ class Window {
     --taken_;
   }
 
-  // An engine has said that the session's requests wait for so long. Those that were sent before the last cut
-  // don't show whether that was enough.
+  // An engine has said that the session's requests wait for so long.
   void on_crowded(Duration queued, Time now) {
     crowded_until_ = now + queued;
-    if (std::exchange(quiet_rounds_, -1) < 0 || (!(kOld & 1) && now - queued < cut_at_)) return;
+    if (std::exchange(quiet_rounds_, -1) < 0) return;
     const size_t used = std::min(size_, std::max(peak_, earlier_peak_));
     size_ = std::max(queued > kLongQueue ? used / 2 : used * 7 / 8, kLeastSize);
     crowded_size_ = size_;
-    round_began_ = cut_at_ = now;
+    round_began_ = now;
   }
   Time crowded_until() const { return crowded_until_; }
 
@@ -74,7 +72,7 @@ class Window {
     round_began_ = now;
     quiet_rounds_ = std::min(quiet_rounds_ + 1, kCautiousRounds);
     if (quiet_rounds_ == 0) return;
-    size_ += is_cautious() ? (kOld & 2 ? size_ / 8 : cautious_step()) : size_;
+    size_ += is_cautious() ? cautious_step() : size_;
     size_ = std::min(size_, std::max(kUsualSize, 2 * earlier_peak_));
   }
 
@@ -85,7 +83,6 @@ class Window {
   size_t earlier_peak_ = 0;             // and in the one before.
   int quiet_rounds_ = kCautiousRounds;  // Negative in a round in which it has shrunk.
   Time round_began_;
-  Time cut_at_;
   Time crowded_until_;
 };
 

@@ -151,17 +151,6 @@ TEST(Window, QuickAnswersDoNotUndoACutBeforeTheEngineCouldTellAgain) {
   EXPECT_GT(window.size(), 30'000);
 }
 
-TEST(Window, AQueueThatDrainsAfterACutCausesNoFurtherCuts) {
-  Window window;
-  for (int i = 0; i < 1000; ++i) window.enter();
-  const Time sent_at = Time(1h);
-  for (Time now = sent_at + 300ms; now < sent_at + 1s; now += 10ms) {
-    window.on_crowded(now - sent_at, now);
-    window.on_answer(now - 5ms, now);
-  }
-  EXPECT_EQ(window.size(), 500);
-}
-
 // They share a line that serves 100 calls in each millisecond, and that tells both or neither.
 TEST(Window, OneThatHasBecomeSmallCatchesUpWithItsRivals) {
   std::array<Window, 2> windows;

@@ -71,7 +71,7 @@ class Credits {
 
   // Its requests go so many `ways` one after another, and meet a queue on each. With the patience of one way,
   // they would give way to plain requests until they had no credit left.
-  Credits(const Env& env, Clients& clients, int ways = 1) : env_(env), clients_(clients), ways_((getenv("OLD") ? atoi(getenv("OLD")) : 0) & 4 ? 1 : ways) {}
+  Credits(const Env& env, Clients& clients, int ways = 1) : env_(env), clients_(clients), ways_(ways) {}
 
   // If it says no, the loan is waiting, and `grant` names the request later. Or else the request is refused.
   [[nodiscard]] bool borrow(ShardId shard, Loan& loan, size_t cost, const Borrower& borrower) {

@@ -14,9 +14,7 @@ constexpr uint64_t kFilesPerLoop = 128;
 constexpr uint64_t kSmallFilesPerLoop = 256;
 constexpr uint64_t kMostFileBytes = 1024 * kMiB;
 // More would fill the loop's queue at the disk, which the log's syncs need too.
-const size_t kMostReadsInFlight = (getenv("FLIGHT") ? atoi(getenv("FLIGHT")) : 96);
-const size_t kMostWrites = (getenv("WRITES") ? atoi(getenv("WRITES")) : 1000);
-thread_local size_t writes_in_flight = 0;
+constexpr size_t kMostReadsInFlight = 96;
 constexpr size_t kKeptReadBytes = 4 * kBlockBytes;
 constexpr Duration kRetryDelay = 200ms;
 
@@ -159,19 +157,11 @@ bool PageFiles::has_flushed(uint64_t ticket) const {
 void PageFiles::write(const Shared& file) {
   if (file->is_writing || !file->handle || file->unwritten.empty() || file->unwritten.front().ticket == 0)
     return;
-  if (writes_in_flight >= kMostWrites) return;
-  ++writes_in_flight;
   file->is_writing = true;
   const Extent& extent = file->unwritten.front();
   file->handle->start_durable_write(
       extent.offset, {extent.memory.get(), extent.size_bytes}, [this, file](const Status& status) {
         file->is_writing = false;
-        --writes_in_flight;
-        const std::shared_ptr<void> next(nullptr, [this](void*) {
-          std::vector<Shared> files = with_unwritten_;
-          std::ranges::sort(files, {}, [](const Shared& each) { return each->unwritten.front().ticket; });
-          for (const Shared& each : files) write(each);
-        });
         if (file->is_removed) return;
         failed_files_ += status ? 0 : 1;
         if (!status) return remove(file);
@@ -181,7 +171,7 @@ void PageFiles::write(const Shared& file) {
         written_bytes_ += size_bytes;
         unwritten_bytes_ -= size_bytes;
         file->unwritten.pop_front();
-        if (file->unwritten.empty()) std::erase(with_unwritten_, file);
+        file->unwritten.empty() ? void(std::erase(with_unwritten_, file)) : write(file);
       });
 }
 

@@ -71,7 +71,7 @@ class DiskLine {
 
  private:
   // Enough to keep the disk busy. More would only make turns longer, and delay the other tier.
-  static inline const size_t kMaxLoading = (getenv("LOADING") ? atoi(getenv("LOADING")) : 128);
+  static constexpr size_t kMaxLoading = 128;
   static constexpr size_t kMaxLoadingBlocks = 384;
   static constexpr size_t kBusyBlocks = 128;
   // In each round. A page of a long read costs as much as dozens of short tags.
