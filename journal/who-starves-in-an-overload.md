@@ -34,7 +34,7 @@ Measured on a very busy machine, once each. The rates mean little.
 | with lazy pages: as it was | 0.1; 9.5 | 36,000 |
 | stale notices and the new growth | 0.5; 11.8 | 63,000 |
 | all three | 0.3; 3.1 | 4,000 |
-| **the links' patience and the new growth,** twice | @RESULT@ |
+| **the links' patience and the new growth,** twice | 0.5; 2.9 and 0.5; 2.3 | 2,300; 100 |
 
 My first guess was the stale notices, since a queue of a second could halve a window twelve times. But slower cuts let the engines' lines pass 500 ms, where requests are refused, and a refused call keeps its place in the window while it waits for the retry budget.
 On a quiet 32-core machine, all three together still left reads of 15.2, 10.5 and 2.9 s, with 208,000, 78,000 and 13,000 retries. So that rule went again. **What is left wasn't run on the quiet machine in this scene.**
@@ -47,7 +47,7 @@ These ran side by side on the quiet machine, three times, with all three changes
 | `goodput-falls-past-capacity` | passed, with 1.02, 0.94 and 0.98 of the capacity |
 | `new-tenants-flood-starves-a-steady-one` | passed, with a worst p90 of 365, 503 and 587 ms |
 | `flood-outlasts-its-cause` | passed twice, and once had six failovers. Without the rule for stale notices it passed three times. |
-| `lateness-outlasts-an-overload` | failed, with 3.8, 4.8 and 9.7 late seconds. About 70% of the steps stay late, which is the largest tenant's part. It wasn't traced. |
+| `lateness-outlasts-an-overload` | failed, with 3.8, 4.8 and 9.7 late seconds. About 70% of the steps stay late, which is the largest tenant's part. It wasn't traced. On the busy machine, side by side and once, it had 6.4 with the fix and 4.0 without. |
 | `reconnections-outlast-a-restart` | failed. Twice the rate fell to a quarter again, five to seven seconds after the engines' return. It wasn't traced. |
 
 ## A wider line at the disk
