@@ -40,7 +40,7 @@ My first guess was the stale notices, since a queue of a second could halve a wi
 On a quiet 32-core machine, all three together still left reads of 15.2, 10.5 and 2.9 s, with 208,000, 78,000 and 13,000 retries. So that rule went again. **What is left wasn't run on the quiet machine in this scene.**
 
 ## The cases
-These ran side by side on the quiet machine, three times, with all three changes (measured). There is no run without them beside it, so the first two may owe their pass to lazy pages or to the calmer rule for failovers.
+These ran side by side on the quiet machine, three times, with all three changes (measured). There is no run without them beside it, so the first two may owe their pass to lazy pages or to the calmer rule for failovers. Both passed once more with the final code, on the busy machine, at 0.97 and 554 ms.
 
 | case | result |
 | --- | --- |
