@@ -345,6 +345,55 @@ TEST_F(LaterErasures, AreStrandedThoughTheNewerBackupHasAnEarlierOneOfTheTag) {
   EXPECT_TRUE(are_stranded());
 }
 
+// Ann is erased, and comes back before the newer backup. The rig keeps no folder that it has replaced.
+struct LaterErasuresOfAnErasedTag : LaterErasures, testing::WithParamInterface<bool> {
+  LaterErasuresOfAnErasedTag() {
+    erase("ann");
+    if (const bool has_the_first_erasure = GetParam(); has_the_first_erasure) back_up();
+    older = folder().backup();
+    note("ann");
+    back_up();
+    newer = *manifest();
+    folder().restore(older);
+  }
+
+  bool are_stranded(const backup::Manifest& finished) {
+    EXPECT_THAT(data(), testing::IsSupersetOf({"bob at 2", "eve at 4"}));
+    cluster.run_for(3s);
+    return !read_old_folders(finished, {&cluster.sequencer(0)}).folders_with_stranded_erasures().empty();
+  }
+
+  Folder older;
+  backup::Manifest newer;
+};
+INSTANTIATE_TEST_SUITE_P(Each, LaterErasuresOfAnErasedTag, testing::Bool());
+
+TEST_P(LaterErasuresOfAnErasedTag, KeepTheirReachThroughARestore) {
+  erase("ann");
+  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  EXPECT_TRUE(are_stranded(newer));
+  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  EXPECT_TRUE(are_stranded(newer));
+
+  note("ann");
+  back_up();
+  const backup::Manifest since_the_restore = *manifest();
+  folder().restore(older);
+  ASSERT_TRUE(restore(cluster));
+  EXPECT_FALSE(are_stranded(since_the_restore));
+}
+
+TEST_P(LaterErasuresOfAnErasedTag, AreStrandedThoughNoRecordHasFollowedTheRestore) {
+  EXPECT_THAT(restored_data(), ElementsAre("bob at 2", "eve at 4"));
+  EXPECT_FALSE(are_stranded(newer));
+  erase("ann");
+  EXPECT_TRUE(are_stranded(newer));
+  note("ann");
+  cluster.run_for(10s);
+  cluster.power_cycle_all();
+  EXPECT_THAT(data(), ElementsAre("bob at 2", "eve at 4", "ann at 6"));
+}
+
 TEST(LaterErasuresOfAHeldTag, SpareRecordsThatWereCopiedAfterTheBackup) {
   Rig rig;
   Client& client = rig.cluster.engine(0);
@@ -370,6 +419,22 @@ TEST(LaterErasuresOfAHeldTag, SpareRecordsThatWereCopiedAfterTheBackup) {
 struct LaterErasuresPastTheList : LaterErasures {
   LaterErasuresPastTheList() : LaterErasures({.kept_erasures = 1}) {}
 };
+
+TEST_F(LaterErasuresPastTheList, AreListedAgainThoughNoRecordHasFollowedTheRestore) {
+  for (const char* person : {"ann", "bob", "eve"}) erase(person);
+  cluster.run_for(2min);
+  back_up();
+  ASSERT_GT(manifest()->state.erasures().compacted(), 0);
+  const Folder older = folder().backup();
+  note("ann");
+  back_up();
+  const backup::Manifest newer = *manifest();
+  folder().restore(older);
+  EXPECT_THAT(restored_data(), ElementsAre());
+  erase("ann");
+  cluster.run_for(3s);
+  EXPECT_FALSE(read_old_folders(newer, {&cluster.sequencer(0)}).folders_with_stranded_erasures().empty());
+}
 
 TEST_F(LaterErasuresPastTheList, AreOwnedUpTo) {
   erase("ann");

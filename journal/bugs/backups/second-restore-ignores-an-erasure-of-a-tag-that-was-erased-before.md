@@ -8,6 +8,6 @@
 
 **Fix:** An erasure that reaches past the place where its history forked was ordered after the fork, and so after all of the point's records. It is stranded unless the tag is erased through the point's last record. Only one that ends at or before the fork, as every carried one does, is compared as before.
 
-**Cost:** More second restores refuse, as the manual has always said. An erasure that comes before the restored cluster's first record still looks like a carried one, and isn't even listed if that covers it.
+**Cost:** More second restores refuse, as the manual has always said. An erasure that comes before the restored cluster's first record needed [a further fix](second-restore-ignores-an-erasure-that-no-record-preceded.md).
 
 **Test:** `LaterErasures.AreStrandedThoughTheNewerBackupHasAnEarlierOneOfTheTag`, and the case of this name.

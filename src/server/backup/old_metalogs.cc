@@ -1,6 +1,7 @@
 #include "server/backup/old_metalogs.h"
 
 #include "server/ordering/carrier.h"
+#include "server/ordering/stumps.h"
 #include "server/sequencer/lifetime/object_terms.h"
 #include "server/sequencer/raft/log.h"
 #include "server/sequencer/raft/messages.h"
@@ -37,6 +38,14 @@ class FolderEnv final : public Env {
 wire::Carried still_carried(Env& env) {
   Result<wire::Carried> carried = load_carried(env);
   return carried ? std::move(*carried) : wire::Carried();
+}
+
+// The entries of a restore have no stumps, since hosts of every release must write the same.
+Erasure carried_past(const State& cut, const Erasure& found) {
+  // An endless one may be older than records of its own history, which a later restore may want.
+  const SeqNum reach = reach_of(found) == kEndlessReach ? found.upto : reach_of(found);
+  if (found.upto < cut.tail() || reach == cut.tail()) return limited_to(cut, found);
+  return stump_of(found.tag, cut.tail(), cut.shard(cut.home_of(found.tag)).epoch + 1, reach);
 }
 
 }  // namespace
@@ -141,10 +150,20 @@ void OldMetalogs::note_stranded(const Incarnations& incarnations, const Erasures
   for (const Erasure& erasure : carried.erasures) note_stranded(erasure, fork);
 }
 
-// One that was ordered after the fork came later than all of the backup's records, whatever their numbers.
+SeqNum OldMetalogs::reach_in_backup(const Erasure& erasure, const Fork& fork) const {
+  const State& own = manifest_.state;
+  if (erasure.upto < fork.left_at) return std::min(erasure.upto, fork.shared);
+  // One that was ordered after the fork came later than all of the backup's records, whatever their numbers.
+  if (erasure.upto > fork.left_at || reach_of(erasure) == kEndlessReach ||
+      erasure.boundary.epoch > own.shard(own.home_of(erasure.tag)).epoch + 1)
+    return own.tail();
+  // A stump's reach means nothing in a history that has given those numbers out again.
+  const bool is_renumbered = own.incarnations().last_loss() >= fork.shared;
+  return is_renumbered ? fork.shared : std::min(reach_of(erasure), own.tail());
+}
+
 void OldMetalogs::note_stranded(const Erasure& erasure, const Fork& fork) {
-  const SeqNum upto =
-      erasure.upto > fork.left_at ? manifest_.state.tail() : std::min(erasure.upto, fork.shared);
+  const SeqNum upto = reach_in_backup(erasure, fork);
   if (upto != SeqNum() && !manifest_.state.erasures().covers(erasure.tag, upto))
     stranded_.push_back({reading_, erasure.tag, upto});
 }
@@ -164,10 +183,10 @@ std::set<std::string> OldMetalogs::folders_with_stranded_erasures() const {
 }
 
 void OldMetalogs::take_erasure(const Erasure& found) {
-  Erasure erasure = limited_to(manifest_.state, found);
-  if (erasure.upto == SeqNum() || manifest_.state.erasures().covers(erasure.tag, erasure.upto)) return;
+  Erasure erasure = carried_past(manifest_.state, found);
+  if (erasure.upto == SeqNum() || is_in_force(erasure, manifest_.state.erasures())) return;
   Erasure& furthest = erasures_[erasure.tag];
-  if (erasure.upto > furthest.upto) furthest = std::move(erasure);
+  if (goes_further(erasure, furthest)) furthest = std::move(erasure);
 }
 
 void OldMetalogs::take_fence(uint64_t fence) {

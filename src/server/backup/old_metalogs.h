@@ -83,6 +83,7 @@ class OldMetalogs {
   void note_stranded(const Incarnations& incarnations, const Erasures& listed, const wire::Carried& carried);
   // One that strands nothing, if that history didn't leave the backup's by its own act.
   Fork fork_of(const Incarnations& incarnations, bool only_by_restore) const;
+  SeqNum reach_in_backup(const Erasure& erasure, const Fork& fork) const;
   void note_stranded(const Erasure& erasure, const Fork& fork);
   void take_erasure(const Erasure& found);
   bool has_gap(const Erasures& listed) const { return listed.outdates(manifest_.state.erasures().count()); }

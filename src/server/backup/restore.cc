@@ -10,6 +10,7 @@
 #include "server/backup/restored_placement.h"
 #include "server/backup/twins.h"
 #include "server/ordering/carrier.h"
+#include "server/ordering/stumps.h"
 #include "server/sequencer/placement/placement.h"
 #include "server/sequencer/raft/log.h"
 #include "server/storage/custody/anchor.h"
@@ -300,9 +301,6 @@ Status check_identity(ClusterId copied, const State& cut, ClusterId configured,
                       " and f = ", cut.f(), ": put those under [cluster] in every host's file")};
 }
 
-// An anchor is saved once a second, and a shard takes tens of milliseconds to fail over.
-constexpr int kSkippedEpochs = 1000;
-
 Result<State> restored_state(const backup::Manifest& manifest, const SequencerOptions& options,
                              uint32_t drawn_bits) {
   if (Status fits = check_founding(options); !fits) return fits.failure();
@@ -335,7 +333,7 @@ State restored_state(const backup::Manifest& manifest, const entry::Founding& pl
   // A host that was left out may have batches of epochs that its anchor doesn't know of yet. Those epochs
   // must end here, with nothing ordered, or its batches would pass for the new history's.
   const Entry next_epoch = std::move(placement);
-  for (int ended = 0; ended <= kSkippedEpochs; ++ended) order(next_epoch);
+  for (uint32_t ended = 0; ended <= kSkippedEpochs; ++ended) order(next_epoch);
   entry::Erase erase{cut.erasures().compacted(), manifest.later_erasures};
   for (Erasure& erasure : erase.erasures) erasure = backup::limited_to(cut, std::move(erasure));
   if (!erase.erasures.empty()) order(std::move(erase));

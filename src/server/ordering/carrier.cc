@@ -3,12 +3,15 @@
 #include <cerrno>
 
 #include "common/actor/small_file.h"
+#include "server/ordering/stumps.h"
 
 namespace metalog {
 namespace {
 
 constexpr const char* kFile = "carried";
 constexpr Duration kRepeatInterval = 50ms;
+// A leader of release 0.6.0 takes no stump of a tag that is erased as far, and the cluster must still start.
+constexpr Duration kPatienceWithALeader = 10s;
 
 FileFormat format_of(const Env& env) {
   return {.magic = 0x5252434d /* "MCRR" */, .version = 1, .cluster = env.cluster};
@@ -51,8 +54,13 @@ bool Carrier::drop_what_is_in_force(const State& state) {
   const auto before = std::pair(left_.last_fence, left_.erasures.size());
   if (left_.last_fence <= state.last_fence()) left_.last_fence = 0;
   std::vector<Erasure>& erasures = left_.erasures;
-  while (!erasures.empty() && state.erasures().covers(erasures.back().tag, erasures.back().upto))
-    erasures.pop_back();
+  const bool has_had_a_leader = state.incarnations().current() != left_.restore;
+  if (has_had_a_leader) insists_until_ = std::min(insists_until_, env_.now + kPatienceWithALeader);
+  const auto is_done = [&](const Erasure& erasure) {
+    return env_.now < insists_until_ ? is_in_force(erasure, state.erasures())
+                                     : state.erasures().covers(erasure.tag, erasure.upto);
+  };
+  while (!erasures.empty() && is_done(erasures.back())) erasures.pop_back();
   return before != std::pair(left_.last_fence, erasures.size());
 }
 

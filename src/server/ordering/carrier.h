@@ -46,6 +46,7 @@ class Carrier {
   bool has_file_;
   bool is_removing_ = false;
   Time due_at_{};
+  Time insists_until_ = kNever;  // On the reach of its stumps.
 };
 
 }  // namespace metalog

@@ -1,5 +1,7 @@
 #include "server/sequencer/lifetime/carried_intake.h"
 
+#include "server/ordering/stumps.h"
+
 namespace metalog {
 
 // These don't wait in the Eraser's line. That waits for a replica's report, and the replicas wait for these.
@@ -13,7 +15,7 @@ void CarriedIntake::on_carried(Address from, wire::Carried carried) {
     raft_.propose(entry::SetObjectTerms{terms});
   }
   std::erase_if(carried.erasures, [&](const Erasure& erasure) {
-    return erasure.upto > tip.tail() || tip.erasures().covers(erasure.tag, erasure.upto);
+    return erasure.upto > tip.tail() || is_in_force(erasure, tip.erasures());
   });
   if (!carried.erasures.empty())
     raft_.propose(entry::Erase{tip.erasures().compacted(), std::move(carried.erasures)});

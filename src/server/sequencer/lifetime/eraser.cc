@@ -1,6 +1,7 @@
 #include "server/sequencer/lifetime/eraser.h"
 
 #include "common/wire/erasure_pause.h"
+#include "server/ordering/stumps.h"
 
 namespace metalog {
 namespace {
@@ -18,6 +19,15 @@ bool is_erased(const Erasures& erasures, const TagKey& tag, SeqNum upto) {
   return newest != nullptr && newest->upto >= upto;
 }
 
+// Until a record follows a restore, erasing an erased tag covers nothing new here. But it comes after all the
+// records of the abandoned history, so it must be listed, unless one since the restore is.
+std::optional<Erasure> stump_for_repeat(const State& tip, const Erasure& newest, SeqNum upto) {
+  const Epoch epoch = tip.shard(tip.home_of(newest.tag)).epoch;
+  if (!follows_a_restore(tip, upto) || epoch.value <= kSkippedEpochs) return std::nullopt;
+  Erasure stump = stump_of(newest.tag, upto, epoch - kSkippedEpochs, kEndlessReach);
+  return goes_further(stump, newest) ? std::optional(std::move(stump)) : std::nullopt;
+}
+
 }  // namespace
 
 void Eraser::on_command(const wire::Commander& commander, const wire::EraseCommand& command) {
@@ -30,7 +40,9 @@ void Eraser::on_command(const wire::Commander& commander, const wire::EraseComma
   if (command.upto > committed.tail()) return;
   const TagKey tag = tip.hasher(env_.cluster)(command.tag);
   if (is_erased(committed.erasures(), tag, command.upto)) {
-    if (committed_.size() < kMaxGathered) committed_.push_back({commander, tag});
+    std::optional<Erasure> stump = stump_for_repeat(tip, *committed.erasures().find(tag), command.upto);
+    if (stump && gathered_.size() < kMaxGathered) gathered_.push_back({commander, std::move(*stump)});
+    if (!stump && committed_.size() < kMaxGathered) committed_.push_back({commander, tag});
     return;
   }
   const ShardId home = tip.home_of(tag);
@@ -142,7 +154,7 @@ void Eraser::propose(const Slowest& slowest) {
   for (uint64_t added = 0; !gathered_.empty() && added < kMaxEraseWeight; gathered_.pop_front()) {
     auto& [commander, erasure, is_repeat] = gathered_.front();
     const TagKey tag = erasure.tag;
-    if (!is_repeat && !is_erased(erasures, tag, erasure.upto)) {
+    if (!is_repeat && !is_in_force(erasure, erasures)) {
       if (listed + added >= kMaxListedWeight) {
         refuse(commander, ErrorCode::kOverloaded,
                text(kMaxListedWeight, " erasures wait for ", slowest.name, " to purge their data"));

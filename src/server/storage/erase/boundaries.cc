@@ -1,5 +1,6 @@
 #include "server/storage/erase/boundaries.h"
 
+#include "server/ordering/stumps.h"
 #include "server/storage/erase/erased_tags.h"
 
 namespace metalog::storage {
@@ -69,7 +70,8 @@ Boundaries::Progress Boundaries::advance(Search& search) {
       return kind == Kind::kWait ? Progress::kWaiting : Progress::kForeign;
     bool erased = false;
     if (was_erased(context_, erasure.tag, erasure.upto, erased) != Lookup::kReady) return Progress::kWaiting;
-    if (erased) return Progress::kErased;
+    // The abandoned history may have newer records of the tag, so that erasure is listed again.
+    if (erased && !follows_a_restore(context_.state(), erasure.upto)) return Progress::kErased;
     search.may_be_repeat = !erased_tags_.is_done();
     // If they die instead, this primary ends with them, and the next one's boundary covers their bytes.
     if (replica_log_.settled().length < erasure.boundary.offset && replica_log_.has_pending(erasure.tag))

@@ -1,11 +1,9 @@
 """A customer is erased, comes back, and is erased again while the backup's share is away. The operator
 restores an early point on the same hosts, which keeps both erasures, and deletes `replaced-N`, as the command
 advises. That point was too early, so a later one is restored. Right: the second address stays erased, or the
-command refuses, or it says that it lacks the erasures from that time (docs/backups.md). --control: the
-customer has no first erasure.
+command refuses (docs/backups.md). --control: the customer has no first erasure.
 """
 
-import datetime
 import glob
 import os
 import re
@@ -39,7 +37,6 @@ with client_of(site, timeout=60) as log:
     os.rename(place, place + ".away")
     time.sleep(2)
     log.erase("customer/42")
-    erased_at = time.time()
 given(ADDRESS not in addresses(), "the erasure left the address")
 site.must("down")
 given(not os.path.exists(place), "the backup has made its folder anew")
@@ -57,15 +54,6 @@ site.must("down")
 status, said = site.run("restore", place, "--point", later)
 if status != 0:
     verdict("could bring erased data back" in said, "it refuses: " + said)
-listed = re.search(r"lists the erasures up to (\S+Z)\.", said)
-if (
-    not listed
-    or "missed erasures" in said
-    or datetime.datetime.fromisoformat(listed[1]).timestamp() < erased_at
-):
-    verdict(True, "it warns: " + said)
 site.must("up")
-found, when = addresses(), time.strftime("%H:%M:%S", time.gmtime(erased_at))
-verdict(
-    ADDRESS not in found, f"the depot has {found}, which was erased at {when}. The restore said: {listed[0]}"
-)
+found = addresses()
+verdict(ADDRESS not in found, f"the depot has {found}. The restore said: {said}")

@@ -4,11 +4,9 @@ is restored. Right: "A second restore can't apply the erasures that followed the
 before it, and refuses" (docs/backups.md), or the address is erased. --control: there is no first erasure.
 """
 
-import datetime
 import glob
 import re
 import shutil
-import time
 
 from kit.case import CONTROL, given, scratch, until, verdict
 from kit.standby import await_backup, backed_up_site, client_of, newest_backed_up
@@ -43,7 +41,6 @@ for folder in glob.glob(site.dir + "/**/replaced-*", recursive=True):
 with client_of(site, timeout=60) as log:
     last = [log.append("tests", "").seq for _ in range(5)][-1]
     log.erase("customer/42", wait=True)
-    erased_at = time.time()
     last = log.append("tests", "").seq
 given(until(lambda: newest_backed_up(place) == last, 60, 0.3), "the restored cluster isn't backed up")
 site.must("down")
@@ -51,15 +48,6 @@ site.must("down")
 status, said = site.run("restore", place, "--point", later)
 if status != 0:
     verdict("could bring erased data back" in said, "it refuses: " + said)
-listed = re.search(r"lists the erasures up to (\S+Z)\.", said)
-if (
-    not listed
-    or "missed erasures" in said
-    or datetime.datetime.fromisoformat(listed[1]).timestamp() < erased_at
-):
-    verdict(True, "it warns: " + said)
 site.must("up")
-found, when = addresses(), time.strftime("%H:%M:%S", time.gmtime(erased_at))
-verdict(
-    ADDRESS not in found, f"the depot has {found}, which was erased at {when}. The restore said: {listed[0]}"
-)
+found = addresses()
+verdict(ADDRESS not in found, f"the depot has {found}. The restore said: {said}")

@@ -1,0 +1,54 @@
+"""A customer is erased, and comes back with a new address. After a restore to a point before that, the
+customer's next erasure reads the tail, but the first new record overtakes it. The case plays that race with
+`upto`, as the SDK sends it. A later point is then restored. Right: that refuses, or the address is erased,
+since "a delayed attempt does just what it would have done in time". --control: it isn't overtaken.
+"""
+
+import glob
+import re
+import shutil
+
+from kit.case import CONTROL, given, scratch, until, verdict
+from kit.standby import await_backup, backed_up_site, client_of, newest_backed_up
+
+ADDRESS = b"2 Secret Street"
+root = scratch()
+place = root + "/backup"
+site = backed_up_site(root + "/site", place)
+
+
+def backed_up(seq):
+    await_backup(place, seq)
+    return re.search(r"This is point ([\d.]+),", site.must("restore", place, "--check"))[1]
+
+
+def addresses():
+    with client_of(site, timeout=60) as log:
+        return [bytes(it.data) for it in log.records("depot") if it.tag == "customer/42"]
+
+
+with client_of(site, timeout=60) as log:
+    early = backed_up(log.append("customer/42", "1 Old Street").seq)
+    log.erase("customer/42", wait=True)
+    later = backed_up(log.append("customer/42", ADDRESS, also=["depot"]).seq)
+site.must("down")
+
+site.must("restore", place, "--point", early)
+site.must("up")
+for folder in glob.glob(site.dir + "/**/replaced-*", recursive=True):
+    shutil.rmtree(folder)
+with client_of(site, timeout=60) as log:
+    tail = log.tail()
+    if not CONTROL:
+        log.append("tests", "")
+    log.erase("customer/42", upto=tail, wait=True)
+    last = [log.append("tests", "").seq for _ in range(5)][-1]
+given(until(lambda: newest_backed_up(place) == last, 60, 0.3), "the restored cluster isn't backed up")
+site.must("down")
+
+status, said = site.run("restore", place, "--point", later)
+if status != 0:
+    verdict("could bring erased data back" in said, "it refuses: " + said)
+site.must("up")
+found = addresses()
+verdict(ADDRESS not in found, f"the depot has {found}. The restore said: {said}")
