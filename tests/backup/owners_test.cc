@@ -529,6 +529,10 @@ TEST_F(WrongClocks, SlowOneMakesNoRestoredLifeBeginEarly) {
   const Result<backup::Restorable> point = find({.time_ms = with_ten});
   ASSERT_FALSE(point);
   EXPECT_THAT(point.failure().message, testing::ContainsRegex("through record 5.*through record 10"));
+
+  const Result<backup::Restorable> past_the_end = find({.time_ms = with_ten + 600'000});
+  ASSERT_FALSE(past_the_end);
+  EXPECT_THAT(past_the_end.failure().message, testing::ContainsRegex("through record 5.*through record 20"));
 }
 
 }  // namespace

@@ -23,4 +23,9 @@ It changes only which point a reader takes, so trims, holds, erasures, quotas an
 
 **Cost:** One more binary search over a life's points, and an occasional `--point`. A fast clock can't be seen if it has dated every point of a restored cluster that has done nothing since. `--at` then still takes the life before. The random runs have no wrong clocks for `--at`.
 
+**A second tester** ran outages of a day, and three lives under skewed clocks, on the real programs. The outages were right, and two things weren't:
+
+- With slow storage clocks after a restore, a moment between the old life's last point and the restore gave the new life's first point. The third rule had applied only to moments before that last point. It now always does.
+- **Still open:** If most sequencers were ahead, the log's time stays ahead, also through a restore, and hides every later point (`clocks-that-were-all-ahead-hide-later-points-from-at`). Early dates under a late log's time look just like a slow writer. Refusing both would be safe, and would refuse after every slow clock. Nothing was built.
+
 **Test:** `WrongClocks.*`, and the cases `one-fast-clock-hides-later-points-from-at` and `fast-clock-after-a-restore-sends-at-to-the-abandoned-history`.

@@ -96,8 +96,7 @@ Result<MaybePoint> newest_at(Bucket& bucket, const std::vector<Life>& lives, uin
     if (!points) return points.failure();
     if (points->empty()) continue;
     if (unproven) {
-      const uint64_t end_ms = points->front().time_ms;
-      if (end_ms <= time_ms || !contradicts(end_ms, unproven->name.time_ms)) return unproven;
+      if (!contradicts(points->front().time_ms, unproven->name.time_ms)) return unproven;
       doubted = std::exchange(unproven, std::nullopt);
     }
     const Result<Sorted> sorted = sort_by_the_log(bucket, life, *points, time_ms);
