@@ -10,6 +10,6 @@
 
 A sleep that leads to a plain step must still be taken back, so the test was wrong too. It now leaves out a last sleep that ran out after the cancel and led on, and compares the rest of such replays, which it used to drop whole.
 
-The delayed signals then showed a second bug, in seed 11. A patch that was asked for upon a tried end was true in the first run. In a later run the history had gone on without it, so it was false, the old path failed, and the cancel waited for good. Asking for a patch now makes the sleep lead on, whatever the history says.
+The delayed signals then showed a second bug, in seed 11. A patch that was asked for upon a tried end was true in the first run. In a later run the history had gone on without it, so it was false, the old path failed, and the cancel waited for good. Asking for such a patch now makes the sleep lead on. At first any patch did, which [lost a refund](patch-after-a-paced-charge-loses-its-refund.md).
 
 **Test:** `test_a_sleep_that_leads_to_what_the_cancel_stops_ends_for_good`, `test_a_replay_that_is_taken_back_records_nothing_and_sees_nothing_more` and `test_a_sleep_that_leads_to_a_patch_is_interrupted_in_every_run`, which all fail without their fixes.

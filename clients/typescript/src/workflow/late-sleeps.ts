@@ -46,9 +46,13 @@ export class LateSleeps {
     this.#followers = [];
   }
 
+  isTrying(): boolean {
+    return !!this.#tried;
+  }
+
   /**
-   * If it makes a sleep lead on, this gives the others that have followed that. Undefined stands for a patch,
-   * whose answer would depend on how far the history has gone without that end.
+   * If it makes a sleep lead on, this gives the others that have followed that. Undefined stands for a patch
+   * that the history has gone on without, perhaps only because it lacks that end.
    */
   noteBegun(operation: Operation | undefined): Operation[] {
     if (!this.#tried || this.#ledOn) return [];

@@ -64,6 +64,12 @@ export class WaitCounts {
     this.#sinceAny.clear();
   }
 
+  /** A run in another language may have begun this branch first, and so have recorded the counts here. */
+  noteBeside(operation: Operation): void {
+    if (!(operation instanceof Step || operation instanceof Send))
+      this.code.reach(this.#history.countsId(operation.id));
+  }
+
   /** A signal that has no counts to record may still pass on one that was taken. */
   reportTaken(send: Send): void {
     const taken = !send.position() && this.#history.inbox?.report();

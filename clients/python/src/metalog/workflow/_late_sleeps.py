@@ -46,9 +46,12 @@ class LateSleeps:
     def note_given(self, operation: Operation) -> None:
         self._tried, self._followers = operation if operation is self._ending else None, []
 
+    def is_trying(self) -> bool:
+        return self._tried is not None
+
     def note_begun(self, operation: Operation | None) -> list[Operation]:
         """If it makes a sleep lead on, this gives the others that have followed that. None stands for a
-        patch, whose answer would depend on how far the history has gone without that end."""
+        patch that the history has gone on without, perhaps only because it lacks that end."""
         if not self._tried or self._led_on:
             return []
         if operation and self._would_be_stopped(operation):

@@ -55,6 +55,11 @@ class WaitCounts:
                 return
             self._since_any = {}
 
+    def note_beside(self, operation: Operation) -> None:
+        """A run in another language may have begun this branch first, and so have recorded the counts here."""
+        if self._made and not isinstance(operation, Step | Send):
+            self._code.reach(self._history.counts_id(operation.id))
+
     def report_taken(self, send: Send) -> None:
         """A signal that has no counts to record may still pass on one that was taken."""
         if not send.position() and (taken := self._history.report_taken()):
