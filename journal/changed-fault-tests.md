@@ -917,3 +917,16 @@ A model that wrote none of these changes read them. It ran the three cases of fa
 | `false-copy-keeps-anothers-tag-from-erasure`, `false-restart-list-has-anothers-workflow-erased` (51e7f6e3) | As strict. The root token writes the same unsealed records, and the verdicts are unchanged. |
 | `safe-to-stop-beside-a-failing-witness` (04fac1ea) | Stricter. The fault is wider, and a status that calls the node unsafe must also fail its check and name the witness. |
 | `damaged-old-object-goes-unnoticed` (8a6bb3db) | The script is unchanged, with its 12 s. What its first lines call right is weaker: with the defaults, that was half an hour, and is now three quarters of `keep`. The fix meets only the new wording. |
+
+## A second reading of the rates' story and of the cancel that comes too late
+A model that wrote neither change read them. Its verdicts are reasoned, and it planted no bug.
+
+| change | verdict |
+| --- | --- |
+| The cold start's story (bf7fde77) | Stricter. The scene is the same, and a second may now hold 16 starts, where it could hold 25. |
+| The drawn orders' cancel (80e6f287) | As strict for each cancel that is accepted, and an order that had ended now has its books judged, where the case used to give no verdict. It is looser in one way: it believes a cancel that returns false. If that were wrong, the order would be counted as unfinished, and fail only if a step with an undo stood. |
+
+## Orders that returned before their compensations
+Depot seed 25 of `test_books_property.py` always failed, under 0.6.0 too. Its order gave up at a lost parcel and returned, and a branch that it had left behind began an unmarked recall. [That fails the run](../docs/protocol/runs.md#branches), as the manual says, so the test was wrong. Seeds 3, 5, 6 and 8 drew such orders too, and passed only since those didn't get that far.
+
+An order that can return early now marks its steps, unless it has a TaskGroup. No draw and no check has changed. But such an order no longer tries unmarked steps under a cancel, which the others still do. Seeds 0 to 25 pass. Nobody else has checked this change yet.
