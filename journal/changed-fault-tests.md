@@ -930,3 +930,16 @@ A model that wrote neither change read them. Its verdicts are reasoned, and it p
 Depot seed 25 of `test_books_property.py` always failed, under 0.6.0 too. Its order gave up at a lost parcel and returned, and a branch that it had left behind began an unmarked recall. [That fails the run](../docs/protocol/runs.md#branches), as the manual says, so the test was wrong. Seeds 3, 5, 6 and 8 drew such orders too, and passed only since those didn't get that far.
 
 An order that can return early now marks its steps, unless it has a TaskGroup. No draw and no check has changed. But such an order no longer tries unmarked steps under a cancel, which the others still do. Seeds 0 to 25 pass. Nobody else has checked this change yet.
+
+## The round that a story of the mirror holds up
+`WarmPages::hold_up_a_round` (347c2829) used to wait until the primary had read any bytes of pages, and took that for a pull. The primary now sends from memory, so it waits until the network holds an answer to a pull. A model that didn't write the change has read it, and planted two bugs.
+
+It is as strict. The three stories that use it demand what they did, and the dropped line only said that a counter never falls. The new wait is the more exact one, since a catch-up's read could have ended the old one before any pull.
+
+| planted in the successor | result, with the usual seed and five others |
+| --- | --- |
+| It doesn't repeat the marks and releases that overtook a round. | `ARecordThatOvertakesARoundIsNotMissed` and `AReleaseThatOvertakesARoundIsNotMissed` fail every time. |
+| It doesn't zero erased pieces in what it has pulled. | `BytesThatAnErasureOvertakesReachNoDisk` fails every time. |
+| Nothing. | All three pass. |
+
+Neither version checks that the held round has that shipment's page, so only such plants show that the scene is still set. `tests/sim/mutations` has both.
