@@ -943,3 +943,17 @@ It is as strict. The three stories that use it demand what they did, and the dro
 | Nothing. | All three pass. |
 
 Neither version checks that the held round has that shipment's page, so only such plants show that the scene is still set. `tests/sim/mutations` has both.
+
+## Weak loops, late pages, and the tag pages' tests
+A model that wrote none of these changes read them. Its verdicts are reasoned, and it planted no bug.
+
+| change | verdict |
+| --- | --- |
+| The stories of weak storage (068bcc2c) | The two older stories keep their scenes and limits. The unit test `Strains.ALoopThatIsBehindBecauseItDoesMoreIsNotWeak` went with the function that it called, and that is looser: neither new story has a loop that is full because it does more than its equal peers. None has followers without requests either, where the new rule fails (`one-busy-shard-stays-on-a-weak-primary`). |
+| `ScanMemory.ReadsByNumberThatWouldOutgrowItAreRefused` (1964c510) | As strict on memory, whose bound is unchanged. It asks that 50 of 60 reads are refused, instead of the last one. That is stricter in number, and no longer says which. Neither version checks the answers of the others, but for the first. |
+| The case of a hot tag (1964c510) | As strict. It has a new flag, whose default is the old scene. |
+| 24c5fd9f, f39f2080, ca8376ef, a00ee32d and 245b160c | They change no older test. |
+| The simulator's check of a page's floor (b49cef84) | Looser by one outcome: a page may name another floor if the general path names the trim point. That floor must then be the hold's own, which is as strict as a true answer allows. But if the hold's lookup isn't ready, any floor passes. |
+| `TagPages.OutlastTheirFilesWhileTheirWorkflowSleeps` | Its assertions are the same, but it runs 200 rounds instead of 100, and that is looser. The files may now be twice as large, since their bound is a third of all that was written, and cleaning may begin twice as late. The sleeper's four reads must hold for longer. |
+| `TagPages.LetGoOfATagThatIsOnlyAppendedTo` | Much looser. A page had to go after 300 appends, and now only after 10,000, with 2 MB of data. That follows the rule that a page may have gaps. It still shows that the page goes in the end, and no longer how soon. |
+| `IndexCost` | No test that 0a823799 had has changed. The new `MorePostingsStayInMemoryOnlyWhileThatIsAskedFor` went from 7 tables to 10 in 3e4a7404, as the product's bound rose by the same three generations. So it is as tight about a larger cost. |
