@@ -56,7 +56,7 @@ class WaitCounts:
             self._since_any = {}
 
     def note_beside(self, operation: Operation) -> None:
-        """A run in another language may have begun this branch first, and so have recorded the counts here."""
+        """A run in another language may have begun this branch first, and recorded the counts here."""
         if self._made and not isinstance(operation, Step | Send):
             self._code.reach(self._history.counts_id(operation.id))
 
