@@ -52,6 +52,7 @@ the figures of its own time, and later entries may replace it. For today's produ
 - [one-sweep](one-sweep.md): A pass over the held tags sorts its work on the disk, and so reads the log once.
 - [ten-million-tags](ten-million-tags.md): What walked all held tags or grew with them: lists, the census, purges and the rests between passes.
 - [less-than-a-head](less-than-a-head.md): What pages can save where a tag gains few records while it is in memory, and what the mirror could send instead.
+- [held-shipments-by-turns](held-shipments-by-turns.md): Every run of the held loads and the peak beside 0.6.0's, and the targets that were missed.
 - [warm-failovers](warm-failovers.md): How pages reach a successor, and how a gateway's fetches reach pages.
 - [a-deep-loop](a-deep-loop.md): 220M records in one loop, killed, damaged and resumed, and what follows for 30 TB.
 - [wider-id-hashes](wider-id-hashes.md): Keeping 64 bits of a request ID's hash, without indexing old logs again.
