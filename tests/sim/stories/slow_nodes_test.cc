@@ -265,6 +265,37 @@ TEST_F(WeakStorage, LoopsThatAreAllFullKeepTheirs) {
   EXPECT_EQ(epochs(), first);
 }
 
+// Its followers have no requests, so nobody knows how strong they are.
+struct IdleFollowers : WeakStorage {
+  IdleFollowers() : WeakStorage(1) {
+    for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 300us);
+    cluster.run_for(3s);
+  }
+};
+
+TEST_F(IdleFollowers, TakeOverFromAWeakPrimary) {
+  const Node& weak = cluster.primary(0);
+  const auto run_for = [&](Duration duration) {
+    load.start(kFunctions - load.unfinished());
+    cluster.run_for(duration);
+  };
+  for (int round = 0; round < 200; ++round) run_for(10ms);
+  for (int round = 0; round < 150; ++round) {
+    weak.pause();
+    run_for(29ms);
+    weak.resume();
+    run_for(1ms);
+  }
+  EXPECT_NE(&cluster.primary(0), &weak);
+  load.finish();
+}
+
+TEST_F(IdleFollowers, LeaveAPrimaryAloneThatIsOnlyFull) {
+  const uint64_t first = epochs();
+  load.measure_peak(6s, 2 * kFunctions);
+  EXPECT_EQ(epochs(), first);
+}
+
 struct UnevenStorage : WeakStorage {
   UnevenStorage() : WeakStorage(48) {
     for (Host* host : cluster.hosts(Role::kStorage)) set_cost(*host, 300us);

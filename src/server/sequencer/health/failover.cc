@@ -310,10 +310,14 @@ std::optional<entry::Boot> Failover::replace(ShardId shard, Fault fault) {
   if (fault == Fault::kSlow) {
     std::erase_if(others, [&](Address other) { return !may_take_over(shard, other) || on_probation(other); });
   }
-  // A full loop is late because it is full, and so would an heir be that is no stronger.
+  // A full loop is late because it is full, and so would an heir be that is no stronger. One that has no
+  // requests can show its strength only by being tried.
   if (is_only_behind(shard, fault) && fault != Fault::kSlowDisk && is_full(state.primary) &&
-      progress_.absence(state.primary) < kMaxAllowance)
-    std::erase_if(others, [&](Address other) { return !is_stronger(shard, other, kFarStronger); });
+      progress_.absence(state.primary) < kMaxAllowance) {
+    std::erase_if(others, [&](Address other) {
+      return progress_.strains().capacity(other) > 0 && !is_stronger(shard, other, kFarStronger);
+    });
+  }
   const std::optional<entry::Boot> other = choose(shard, others);
   const std::optional<entry::Boot> same =
       fault == Fault::kRestarted ? choose(shard, {&state.primary, 1}) : std::nullopt;
