@@ -957,3 +957,6 @@ A model that wrote none of these changes read them. Its verdicts are reasoned, a
 | `TagPages.OutlastTheirFilesWhileTheirWorkflowSleeps` | Its assertions are the same, but it runs 200 rounds instead of 100, and that is looser. The files may now be twice as large, since their bound is a third of all that was written, and cleaning may begin twice as late. The sleeper's four reads must hold for longer. |
 | `TagPages.LetGoOfATagThatIsOnlyAppendedTo` | Much looser. A page had to go after 300 appends, and now only after 10,000, with 2 MB of data. That follows the rule that a page may have gaps. It still shows that the page goes in the end, and no longer how soon. |
 | `IndexCost` | No test that 0a823799 had has changed. The new `MorePostingsStayInMemoryOnlyWhileThatIsAskedFor` went from 7 tables to 10 in 3e4a7404, as the product's bound rose by the same three generations. So it is as tight about a larger cost. |
+
+## Drawn orders that return early
+A model that didn't write the change (9623b3b1) read it. An order of the depot that returns early now marks its compensations. The old test was wrong: unmarked branches that a function leaves behind fail the run, as `docs/cancelling.md` says, and seed 25 failed so with 0.6.0 too. The books are judged as before. The scene is narrower by just those orders, which the manual forbids.
