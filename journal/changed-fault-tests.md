@@ -960,3 +960,7 @@ A model that wrote none of these changes read them. Its verdicts are reasoned, a
 
 ## Drawn orders that return early
 A model that didn't write the change (9623b3b1) read it. An order of the depot that returns early now marks its compensations. The old test was wrong: unmarked branches that a function leaves behind fail the run, as `docs/cancelling.md` says, and seed 25 failed so with 0.6.0 too. The books are judged as before. The scene is narrower by just those orders, which the manual forbids.
+
+## An append that was put off
+In seed 1219, the scene of slow disks began while the engine still had a backlog of the run's other calls. Its first append waited for credit behind a silent shard, so the engine put it off, and refused it after one second as `unavailable`, with `retry`. That rule is 0.6.0's, and every real client repeats such a call. The scene repeated only `overloaded`, and took this for a stop, though its other seven appends succeeded.
+It now repeats that refusal too, with only the time that is left of the same 60 s. So an append that really waits that long still fails the run. The product, the seeds and the faults are unchanged.

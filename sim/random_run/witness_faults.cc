@@ -106,9 +106,13 @@ void slow_down_storage(SimCluster& cluster, Duration latency, bool restarts_sequ
   while (!calls.empty()) {
     for (const auto& [append, call] : std::exchange(calls, {})) {
       const Answer answer = cluster.engine(0).await(call);
-      if (answer.error == wire::ErrorCode::kOverloaded && cluster.world().now() < deadline) {
+      const Duration left = deadline - cluster.world().now();
+      // An engine that is short of memory puts off what waits for a silent shard, and its client repeats
+      // that.
+      const bool was_put_off = answer.error == wire::ErrorCode::kUnavailable && answer.retry && left > 1s;
+      if (was_put_off || (answer.error == wire::ErrorCode::kOverloaded && left > 0s)) {
         cluster.run_for(100ms);
-        calls.emplace_back(append, cluster.engine(0).start(append, 60s));
+        calls.emplace_back(append, cluster.engine(0).start(append, was_put_off ? left - 100ms : 60s));
       } else if (!answer.ok() && answer.error != wire::ErrorCode::kTrimmed) {
         cluster.evidence().problem("slow disks on storage stop an append: ", answer);
       }
