@@ -964,3 +964,4 @@ A model that didn't write the change (9623b3b1) read it. An order of the depot t
 ## An append that was put off
 In seed 1219, the scene of slow disks began while the engine still had a backlog of the run's other calls. Its first append waited for credit behind a silent shard, so the engine put it off, and refused it after one second as `unavailable`, with `retry`. That rule is 0.6.0's, and every real client repeats such a call. The scene repeated only `overloaded`, and took this for a stop, though its other seven appends succeeded.
 It now repeats that refusal too, with only the time that is left of the same 60 s. So an append that really waits that long still fails the run. The product, the seeds and the faults are unchanged.
+A model that didn't write this read it, and agreed that the test was wrong. But the first form repeated every `unavailable` that says `retry`, which is all of them. It now takes only that message, as the reader asked. The reader also noted that a later `overloaded` gets a fresh 60 s, as it did before.
