@@ -109,7 +109,7 @@ void slow_down_storage(SimCluster& cluster, Duration latency, bool restarts_sequ
       const Duration left = deadline - cluster.world().now();
       // An engine that is short of memory puts off what waits for a silent shard, and its client repeats
       // that.
-      const bool was_put_off = answer.message.starts_with("timed out waiting for shard") && left > 1s;
+      const bool was_put_off = answer.text.starts_with("timed out waiting for shard") && left > 1s;
       if (was_put_off || (answer.error == wire::ErrorCode::kOverloaded && left > 0s)) {
         cluster.run_for(100ms);
         calls.emplace_back(append, cluster.engine(0).start(append, was_put_off ? left - 100ms : 60s));
